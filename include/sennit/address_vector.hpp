@@ -42,8 +42,10 @@ class SENNIT_API AddressVector {
   ///
   /// The incarnation that the number stood for may still be running. Every endpoint of the process refuses it for good,
   /// and its operations fail with `written_off`. Any other that was met at the old address is refused until you give
-  /// its identity to this vector. Use `replace` for a peer that has only moved. If an earlier call has replaced the
-  /// `successor` itself, this one is out of date: it changes nothing, and fails with `peer_restarted`.
+  /// its identity to this vector. If none was met or named, this vector's endpoints ignore whoever has the old address
+  /// at the time of the call, until you list that again. Use `replace` for a peer that has only moved. If an earlier
+  /// call has replaced the `successor` itself, this one is out of date: it changes nothing, and fails with
+  /// `peer_restarted`.
   Status restarted(Peer peer, const Identity& successor) {
     return restarted(peer, successor.address, successor.incarnation);
   }

@@ -42,7 +42,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [late_root_is_taken_for_gone](late_root_is_taken_for_gone.md) | fixed | A root that started late never heard that a rank had failed |
 | [job_refuses_peer_at_freed_rank](job_refuses_peer_at_freed_rank.md) | fixed | A peer that had inherited a rank's number was ignored |
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
-| [many_writers_fail_at_busy_target](many_writers_fail_at_busy_target.md) | open | With over 1,024 writers, writes fail while their target computes |
+| [many_writers_fail_at_busy_target](many_writers_fail_at_busy_target.md) | fixed | With over 1,024 writers, writes fail while their target computes |
 | [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
 | [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |
 | [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
@@ -655,6 +655,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [python_thread_overtakes_task](python_thread_overtakes_task.md) | fixed |
 | [python_truncated_receive_stays_behind](python_truncated_receive_stays_behind.md) | fixed |
 | [python_truncation_swallowed](python_truncation_swallowed.md) | fixed |
+| [python_replace_gives_receive_other_peers_message](python_replace_gives_receive_other_peers_message.md) | fixed |
 | [python_withdrawn_receive_takes_other_peers_message](python_withdrawn_receive_takes_other_peers_message.md) | fixed |
 | [races_flood_slow_detour](races_flood_slow_detour.md) | fixed |
 | [rank_outwaits_dead_root](rank_outwaits_dead_root.md) | fixed |

@@ -6,6 +6,10 @@
 
 **Cause.** Each session may add a window of 1,024 entries beyond the queue's limit, and `Reporter::completions_overflow` refuses at twice that limit. So writers are held back only while they are at most 1,024.
 
-**State.** It is open, and no fix has been tried.
+**Fix.** The queue's length refuses nothing, and each writer waits on its own window. The refusal was there for a peer that opens ever new sessions, so it now strikes only an address whose ended sessions have added over a window to a queue that is still full.
 
-**Test.** The scenario of this name is expected to fail.
+**Rejected.** Turning a write away, for its writer to repeat, would need all later accesses repeated too, and their buffers may have been released. Not reading the peer's stream would also hold up its messages, for which the target may be waiting. Neither was built.
+
+**Cost.** The bound is 2^20 completions and 2,048 for each address, where it was 2^21 in all. So 8,000 writers can add 8 million to a queue that nobody reads.
+
+**Tests.** The scenario of this name, and `Insider.CannotFillAQueueThroughEverNewSessions`.

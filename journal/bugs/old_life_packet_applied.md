@@ -20,4 +20,13 @@ and a fourth wants the old one ignored.
 
 **Cost.** 4 bytes for each peer. A process that was paused for longer than the timeout drops what lay in its socket: live peers send it again, but the last ACKs and the FIN of one that has left are lost.
 
-**What is left.** Timestamps have 40 bits. A packet that is late by a multiple of 78 hours, to within the timeout, passes for new if its session has carried nothing since.
+## A packet that was 78 hours late (K18)
+
+Timestamps had 40 bits, so a packet that was late by a multiple of 78 hours passed for new on a silent session. They now have 56, which hold every time that a clock can show, and all code that widened them is deleted.
+`OldPackets.NoDelayIsSoLongThatItsTimestampsRecur` fails without that.
+
+Letting the tie between the clocks expire would not have been enough, since the old packet's echo wraps too, and ties them anew. Ending silent sessions would fail a job that was suspended for days.
+
+**Cost.** 2 bytes in each packet, 2 in each ACK frame, 4 in an envelope, and 4 more for each peer. An ACK lists 59 ranges in place of 60.
+
+**Failed attempt.** The hello first grew too. c69290e7 then missed the one behind an introduction, and gave `peer_unreachable` for `version_mismatch`. So the hello keeps its size, and has a hash of 2 bytes for its receiver's address, where it had 10.

@@ -10,7 +10,7 @@ The old life gets a signed dismissal, and its operations fail with `written_off`
 
 `restarted` is not told who the old life was. It takes the incarnation that `insert` named, and those that any endpoint of the domain last met at the old address. Two cases are spared:
 whoever answers at the new address, and, where the peer was named, a process that has since moved to the old address and is named for another. If the address stays the same and there is no session with it, nothing is listed, since the peer may not have restarted at all.
-An old life that was neither met nor named cannot be told from a newcomer. For one that came to the old address later, see [restarted_bans_newcomer](restarted_bans_newcomer.md).
+For a process that came to the old address later, see [restarted_bans_newcomer](restarted_bans_newcomer.md).
 
 Meeting a new incarnation at an address lists nothing by itself. A process may share one incarnation among its endpoints, and close one of them.
 
@@ -18,3 +18,16 @@ Meeting a new incarnation at an address lists nothing by itself. A process may s
 
 **Cost.** About 48 bytes for each replaced incarnation, for good, and a lock for each hello. A new kind of packet, and a new field in the shared-memory handshake.
 An operation that is posted to the address of a replaced process which still runs fails only at the timeout.
+
+## An old life that was neither met nor named (K17)
+
+It passed for a newcomer, since nothing was known of it but its address. But it had that address when `restarted` was called, and a newcomer did not. Both handshakes now carry the endpoint's age. The vector notes when such an address was left, and ignores a caller from there that is older.
+Naming that caller, or listing the address again, ends this, since the program then asks for whoever is there. So peers that swap ports as they restart only wait until both restarts are told.
+
+**Tests.** The scenario `unmet_old_life_gets_back_in`, `Replaced.OneThatWasNeitherMetNorNamed*` and `Replaced.UnknownPeersMaySwap*`. The model in `tests/faults/lives_test.cpp` demanded that such a life get in, and no longer makes that call.
+
+**Failed attempt.** The age was first taken as it arrived. On busy cores a hello then lay for longer than the old life had lived before the call, and it got in. The time since our own challenge is now added.
+
+**Cost.** The old life's operations fail only at the timeout. A newcomer that takes the address within a round trip of the call is ignored too.
+
+**What is not refused.** Nothing links an unknown process to its endpoints at other addresses. Other address vectors were not told of the restart.

@@ -11,6 +11,8 @@ At a new address that is any which is not known to be old, as after `insert`. At
 
 **Tests.** The scenario `restarted_drops_new_lifes_messages`, and `Replaced.WhatTheSuccessorHasLeftAtClosing*`.
 
-**Cost.** If the new life has not spoken yet, what an earlier holder of its new address left at closing stays, and is then taken for the peer's.
+**An earlier holder's messages (K128).** If the new life had not spoken yet, what an earlier holder of its new address had left at closing was taken for the peer's. `restarted` without an identity now calls at the address if such messages wait, as it does at the old address, and drops them if another incarnation answers. That costs a round trip, or the timeout if the address is vacant. The test is `Replaced.WhatAnEarlierHolderOfTheNewAddress*`.
+
+If nobody answers, the last holder counts as the successor. No other choice is possible: the calls and packets are exactly those of this page's own bug, in which the messages must stay. An identity tells the two apart.
 
 At the old address, an incarnation that nobody else had named was [left for later](restarted_in_place_drops_successors_messages.md).

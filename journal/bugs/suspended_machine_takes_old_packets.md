@@ -16,3 +16,5 @@ It is deleted, with its test `ArrivalClock.TellsWhichPacketsMayHaveWaitedThrough
 **Cost.** One reading of the coarse wall clock for each batch. Setting the time forward looks like a suspension: packets take the general path for one peer timeout, and after a leap of more than that a session loses a round trip, and the endpoint answers introductions with a challenge.
 
 **Limit.** A virtual machine all of whose clocks were stopped, and are not set right before it reads, cannot know of it. Nor are packets dropped that had already been read. No real machine was suspended.
+
+**Why no fix is possible there.** Such a machine reads the same packets at the same times, by all its clocks, as one that was never suspended, and that one must deliver them. Asking the sender first does not help, since the suspension may begin just after the answer has arrived.

@@ -16,4 +16,6 @@ The plug-in takes failures from the queue before its client reads them, and says
 
 **Cost.** One more failed access, or two, for a client that knows of the restart in another way, such as from a counter, and leaves a failure unread. In the plug-in that may be any peer's failure. One new call in the interface.
 
-**Limit.** A failure counts as read if its `Request` or its queue has been destroyed, if it went to a `Request` of another endpoint, and for the moment in which a device still holds its buffer and so keeps it from the queue. An endpoint that reads events is told by the event, as before.
+**A failure that was destroyed unread (K15)** still counted as read, and so did one in another endpoint's `Request`. A `FailureSite` now keeps the request's state, and what its queue had left unread at its end. `UnreadFailure.OneThatIsDestroyedUnreadTellsNoEndpoint` failed in all three ways.
+
+**Limit.** A failure counts as read for the moment in which a device still holds its buffer and so keeps it from the queue. An endpoint that reads events is told by the event, as before.

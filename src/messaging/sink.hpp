@@ -36,8 +36,6 @@ class Sink {
   virtual void operations_moved(PeerIndex /*peer*/) {}
   /// Whether so many completions lie unread that peers must not add any of their own, such as those of remote writes.
   virtual bool completions_piled_up() const { return false; }
-  /// Whether they are twice that many, although each session's writes have been held back.
-  virtual bool completions_overflow() const { return false; }
   /// Whether a failure of an operation with the peer may still lie unread.
   virtual bool has_unread_failure(PeerIndex /*peer*/) const { return false; }
   /// Called when an access is refused because that failure was unread. The caller then knows of the restart.

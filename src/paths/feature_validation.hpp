@@ -32,8 +32,7 @@ class FeatureValidation {
 
   void on_pong(const Address& peer, wire::Timestamp echo) {
     const auto found = suspended_.find(machine_of(peer));
-    if (found != suspended_.end() && (wire::timestamp_of(found->second.pinged_at) - echo) % wire::kTimestampPeriod == 0)
-      suspended_.erase(found);
+    if (found != suspended_.end() && wire::timestamp_of(found->second.pinged_at) == echo) suspended_.erase(found);
   }
 
  private:

@@ -17,7 +17,7 @@ int merit(const Address& peer, const Path& path) {
 
 void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time arrived, Time now) {
   const Address& peer = envelope.source;
-  const Time sent = wire::time_of(wire::widen_own_timestamp(envelope.echo, wire::timestamp_of(now)));
+  const Time sent = wire::time_of(envelope.echo);
   const bool recent = sent <= now && now - sent < longest_round_trip_;
   switch (envelope.step) {
     case Step::none:

@@ -154,8 +154,7 @@ bool Paths::is_own_envelope(Bytes quoted, const Address& peer, Time now) const {
   if (wire::claimed_source(quoted) != options_.own()) return false;
   const std::optional<wire::Envelope> envelope = key_.open(quoted.first(wire::Envelope::kBytes), peer);
   if (!envelope || envelope->purpose != Purpose::deliver || envelope->step == Step::none) return false;
-  return now - wire::time_of(wire::widen_own_timestamp(envelope->timestamp, wire::timestamp_of(now))) <
-         options_.deadline;
+  return now - wire::time_of(envelope->timestamp) < options_.deadline;
 }
 
 Path Paths::path_back(const wire::Envelope& envelope, std::uint8_t adapter) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/credentials.hpp"
 #include "base/interface.hpp"
 #include "base/obstacles.hpp"
 #include "base/secret.hpp"
@@ -33,8 +34,8 @@ struct Options {
   std::function<bool(std::uint64_t)> is_replaced = [](std::uint64_t) { return false; };
   /// Returns the seat that our hellos show.
   std::function<std::uint64_t()> seat = [] { return std::uint64_t{0}; };
-  /// Returns whether the process with this incarnation and seat counts as the peer. Anybody else is ignored.
-  std::function<bool(PeerIndex, std::uint64_t, std::uint64_t)> admits = [](auto...) { return true; };
+  /// Returns whether the process with these credentials counts as the peer. Anybody else is ignored.
+  std::function<bool(PeerIndex, const Credentials&)> admits = [](auto...) { return true; };
   /// Returns for how long the machine has been suspended since `born`. The clock has stood still meanwhile.
   std::function<Duration()> time_suspended = [] { return Duration::zero(); };
   /// Returns a time that has been reached. It is later than that of the pass if the process was paused within the pass.

@@ -9,8 +9,7 @@ namespace sennit::reliable {
   }
   ActiveSession* active = sessions_.active_for(wire::id_of(packet));
   if (active == nullptr || !predicted(*active, now) || !wire::checksum_holds(packet)) return false;
-  const wire::WholeTurn turn =
-      wire::parse_whole_turn(packet, {active->in.reassembly.in_order(), active->out.sent(), wire::timestamp_of(now)});
+  const wire::WholeTurn turn = wire::parse_whole_turn(packet, {active->in.reassembly.in_order(), active->out.sent()});
   const ConstBytes data = packet.subspan(turn.size_bytes());
   if (!active->in.predicts(turn) || !active->out.take_if_predicted(turn, now)) return false;
 

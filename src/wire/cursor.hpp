@@ -45,7 +45,7 @@ class Reader {
   template <int Size>
   std::uint64_t get() {
     // In parts, because a short copy into a wide variable stalls the load that follows it.
-    if constexpr (Size == 3 || Size == 5 || Size == 6) {
+    if constexpr (Size == 3 || (Size > 4 && Size < 8)) {
       constexpr int kLow = Size == 3 ? 2 : 4;
       const std::uint64_t low = get<kLow>();
       return low | get<Size - kLow>() << (8 * kLow);

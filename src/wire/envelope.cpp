@@ -85,8 +85,8 @@ std::optional<Envelope> EnvelopeKey::open(Bytes bytes, const Address& receiver) 
   envelope.reply_flow = flows >> 4;
   envelope.source = reader.get_address();
   envelope.via = reader.get_address();
-  envelope.timestamp = reader.get<kTimestampBytes>();
-  envelope.echo = reader.get<kTimestampBytes>();
+  envelope.timestamp = read_timestamp(reader);
+  envelope.echo = read_timestamp(reader);
   if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::search) return std::nullopt;
 
   if (envelope.purpose == Envelope::Purpose::forward) {

@@ -15,7 +15,7 @@
 namespace sennit::wire {
 
 struct Envelope {
-  static constexpr std::size_t kBytes = 61;
+  static constexpr std::size_t kBytes = 65;
   /// The most bytes of the paths layer's own that may follow an envelope, so that both fit the smallest packet.
   static constexpr std::size_t kMostBodyBytes = 512 - kBytes;
   using Sealed = std::array<std::byte, kBytes>;

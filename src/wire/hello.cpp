@@ -1,6 +1,7 @@
 #include "wire/hello.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "wire/cursor.hpp"
 #include "wire/envelope.hpp"
@@ -11,7 +12,6 @@ namespace {
 constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
-constexpr std::size_t kSeatAt = 65;    // In the bytes that shortening frees of the receiver's address.
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
@@ -30,12 +30,10 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
 
 Address shortened(Address address) {
   constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
-  std::byte* const ip = std::as_writable_bytes(std::span(address.ip)).data();
-  Reader halves(ip);
+  Reader halves(std::as_bytes(std::span(address.ip)).data());
   const std::uint64_t first = halves.get<8>() * kOddMultiplier;
-  const std::uint64_t folded = halves.get<8>() ^ (first ^ first >> 32) * kOddMultiplier;
-  Writer(ip).put<8>(0).put<8>(folded);
-  return address;
+  const std::uint64_t folded = (halves.get<8>() ^ first ^ first >> 32) * kOddMultiplier;
+  return {.ip = {}, .port = static_cast<std::uint16_t>(address.port ^ folded >> 48)};
 }
 
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope) {
@@ -51,10 +49,11 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<kTimestampBytes>(hello.timestamp)
       .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
-      .put(shortened(hello.to))
+      .put<8>(hello.seat)
+      .put<2>(shortened(hello.to).port)
+      .put<4>(std::bit_cast<std::uint32_t>(hello.age))
       .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
       .put<kEpochBytes>(hello.epoch);
-  Writer(&packet[kSeatAt]).put<8>(hello.seat);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
@@ -80,12 +79,12 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();
-  hello.timestamp = reader.get<kTimestampBytes>();
-  hello.echo_timestamp = reader.get<kTimestampBytes>();
+  hello.timestamp = read_timestamp(reader);
+  hello.echo_timestamp = read_timestamp(reader);
   hello.from = reader.get_address();
-  hello.seat = Reader(&packet[kSeatAt]).get<8>();
-  hello.to = reader.get_address();
-  std::fill_n(hello.to.ip.begin(), sizeof hello.seat, 0);
+  hello.seat = reader.get<8>();
+  hello.to = {.ip = {}, .port = static_cast<std::uint16_t>(reader.get<2>())};
+  hello.age = std::bit_cast<EndpointAge>(static_cast<std::uint32_t>(reader.get<4>()));
   const auto size_and_flag = reader.get<2>();
   hello.packet_bytes = static_cast<std::uint16_t>(size_and_flag & ~kDrawsKeys);
   hello.draws_keys = (size_and_flag & kDrawsKeys) != 0;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/credentials.hpp"
 #include "base/secret.hpp"
 #include "sennit/address.hpp"
 #include "wire/packet.hpp"
@@ -12,6 +13,7 @@
 namespace sennit::wire {
 
 struct Hello {
+  /// No version may change this, or another would not find the hello that follows a packet, and so not refuse it.
   static constexpr std::size_t kBytes = 105;
   /// The size of a padded hello, which is filled with zeros up to the least size in which data can travel.
   static constexpr std::size_t kPaddedBytes = 512;
@@ -22,6 +24,7 @@ struct Hello {
   std::uint64_t next_nonce = 0;
   std::uint64_t incarnation = 0;
   std::uint64_t seat = 0;  ///< The sender's place in its job, or 0. See fabric/objects/admission.hpp.
+  EndpointAge age{};
   Timestamp timestamp = 0;
   /// The timestamp of the receiver's hello that this one answers. In an introduction, the ticks for which the sender
   /// has known the receiver's incarnation.
@@ -51,14 +54,13 @@ struct Hello {
   bool padded_both_ways() const { return padded && !introduction && (echo_timestamp & 1) != 0; }
 };
 
-/// Folds the first eight bytes of the IP address into the rest, which leaves an IPv4 address as it is. That is enough
-/// for a receiver to tell whether it is meant.
+/// Folds the IP address into the port. That is enough to show translation, and it is the nonces that bind a session to
+/// both addresses.
 Address shortened(Address address);
 
 /// Encodes and signs a hello. If it will travel `in_envelope`, that counts towards its padding.
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope = false);
-/// Decodes a hello, without widening its timestamps. Returns nothing unless it is of this version, and signed with this
-/// key.
+/// Decodes a hello. Returns nothing unless it is of this version, and signed with this key.
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key);
 /// The epoch that a hello claims, which can be read without its key. Nothing if the packet has not the size of a hello.
 std::optional<std::uint32_t> claimed_epoch(ConstBytes packet);

@@ -1,6 +1,7 @@
 // What all packets share. docs/internals/protocol.md draws each layout.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -9,6 +10,7 @@
 #include "sennit/buffers.hpp"
 #include "sennit/time.hpp"
 #include "wire/checksum.hpp"
+#include "wire/cursor.hpp"
 
 namespace sennit::wire {
 
@@ -64,28 +66,13 @@ inline bool is_rejection(ConstBytes packet) { return packet.size() == kPrefixByt
 
 /// The sender's clock in ticks of 256 ns. Each transmission of a session has a higher one, so it also orders them.
 using Timestamp = std::uint64_t;
-inline constexpr int kTimestampBytes = 5;
+inline constexpr int kTimestampBytes = 7;  // So many that none ever recurs.
 inline constexpr Duration kTick{256};
 
 constexpr Timestamp timestamp_of(Time time) { return static_cast<Timestamp>(time.time_since_epoch() / kTick); }
 constexpr Time time_of(Timestamp timestamp) { return Time(static_cast<std::int64_t>(timestamp) * kTick); }
 
-// The 40 bits of a timestamp that travel wrap every 78 hours. Either side may be suspended for any length of time, but
-// no packet is overtaken by minutes. So a short timestamp is not widened to the nearest value, which would take a
-// pause of 40 hours for a step back.
-inline constexpr Timestamp kTimestampPeriod = Timestamp{1} << (8 * kTimestampBytes);
-inline constexpr Timestamp kMostTimestampSkew = std::chrono::minutes(2) / kTick;
-
-/// Widens a peer's timestamp, which is slightly before the highest one seen or else after it.
-constexpr Timestamp widen_peer_timestamp(Timestamp low, Timestamp highest) {
-  const Timestamp earliest = highest - kMostTimestampSkew;
-  return earliest + (low - earliest) % kTimestampPeriod;
-}
-/// Widens the echo of one of our timestamps, which is slightly after the clock or else before it, and never before the
-/// clock's origin.
-constexpr Timestamp widen_own_timestamp(Timestamp low, Timestamp now) {
-  const Timestamp latest = now + kMostTimestampSkew, age = (latest - low) % kTimestampPeriod;
-  return age <= latest ? latest - age : low % kTimestampPeriod;
-}
+/// Reads a timestamp. No clock shows over 73 years, and a higher one is cut so that sums of times cannot overflow.
+inline Timestamp read_timestamp(Reader& reader) { return std::min(reader.get<kTimestampBytes>(), Timestamp{1} << 53); }
 
 }  // namespace sennit::wire

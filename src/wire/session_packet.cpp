@@ -67,7 +67,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
-  const Timestamp echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
+  const Timestamp echo = read_timestamp(reader);
   ack.echo = (flags & kHasEcho) != 0 ? std::optional(echo) : std::nullopt;
   const std::uint64_t delay = reader.get<3>();
   ack.ack_delay = delay != kAckDelayTooLong ? std::optional(static_cast<std::int64_t>(delay) * kTick) : std::nullopt;
@@ -143,11 +143,11 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   Reader reader(&packet[kPrefixBytes]);
   WholeTurn turn;
   turn.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
-  turn.timestamp = reader.get<kTimestampBytes>();
+  turn.timestamp = read_timestamp(reader);
   reader.get<2>();
   turn.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   turn.limit = turn.cumulative_ack + reader.get<3>();
-  turn.echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
+  turn.echo = read_timestamp(reader);
   if (inbox_bytes_in(&packet[Header::kBytes]) != 0) turn.inbox = load<InboxName>(&packet[WholeTurn::kBytes]);
   return turn;
 }
@@ -183,7 +183,7 @@ bool is_intact_with_header(ConstBytes packet, const Header& header) {
   Reader reader(&packet[kChecksumBytes]);
   return reader.get<8>() == header.session_id && reader.get<1>() == flags_of(header) &&
          reader.get<kOffsetBytes>() == (header.offset & kMostIn<kOffsetBytes>) &&
-         reader.get<kTimestampBytes>() == (header.timestamp & kMostIn<kTimestampBytes>) && checksum_holds(packet);
+         read_timestamp(reader) == header.timestamp && checksum_holds(packet);
 }
 
 ConstBytes detach_hello(Bytes& packet) {
@@ -204,7 +204,7 @@ Header read_header(ConstBytes packet, Offset incoming) {
   header.has_hello = (flags & kHasHello) != 0;
   header.is_filler = (flags & kFiller) != 0;
   header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), incoming);
-  header.timestamp = reader.get<kTimestampBytes>();
+  header.timestamp = read_timestamp(reader);
   return header;
 }
 

@@ -26,7 +26,7 @@ struct Range {
 inline bool wraps(const Range& range) { return (range.begin ^ range.end) >> (8 * kOffsetBytes) != 0; }
 
 struct Header {
-  static constexpr std::size_t kBytes = 24;
+  static constexpr std::size_t kBytes = 26;
 
   std::uint64_t session_id = 0;
   Offset offset = 0;  ///< The stream offset of the first stream byte in the packet.
@@ -90,7 +90,7 @@ class InboxName {
 };
 
 struct AckFrame {
-  static constexpr std::size_t kFixedBytes = 32;
+  static constexpr std::size_t kFixedBytes = 34;
   static constexpr std::size_t kBytesPerSackBlock = 6;
   static constexpr std::size_t kPaddingSizeBytes = 2;
 
@@ -132,11 +132,10 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset);
 struct ExpectedNumbers {
   Offset incoming = 0;  ///< An offset of the incoming stream that is near the packet's own.
   Offset outgoing = 0;  ///< An offset of the outgoing stream that is near what the packet acknowledges.
-  Timestamp now = 0;
 };
 
 struct SessionPacket {
-  Header header;  ///< The packet's header. Its timestamp is the peer's, and has not been widened.
+  Header header;
   AckFrame ack;
   ConstBytes data;
 };
@@ -152,7 +151,7 @@ struct WholeTurn {
   static constexpr std::size_t kBytes = Header::kBytes + AckFrame::kFixedBytes;
 
   Offset offset = 0;
-  Timestamp timestamp = 0;  ///< The sender's timestamp. In a packet that has been read, it has not been widened.
+  Timestamp timestamp = 0;
   Offset cumulative_ack = 0;
   Offset limit = 0;
   Timestamp echo = 0;

@@ -37,6 +37,7 @@ struct Place {
   std::optional<Peer> peer{};
   Life* named = nullptr;
   Life* first_met = nullptr;  ///< By the program's vector, since the place was listed.
+  Life* unknown_old_life = nullptr;
   std::set<Life*> ever_met{};
   std::array<Life*, 4> last_met{};   ///< By each endpoint.
   std::array<Life*, 2> warned_of{};  ///< The occupant that made an access of each of the vector's endpoints fail.
@@ -104,6 +105,7 @@ class Model {
     if (!place.peer) place.first_met = place.is_in_session() ? place.occupant : nullptr;
     if (named != nullptr && place.occupant->standing == suspected) place.occupant->standing = rightful;
     place.peer = peer;
+    place.unknown_old_life = nullptr;
     if (named != nullptr) place.named = named;
   }
 
@@ -131,6 +133,7 @@ class Model {
 
     // Where nobody was named or met by the vector, one that is all that the process has met is refused until named.
     Life* meant = from.meant();
+    if (moves && meant == nullptr) from.unknown_old_life = from.occupant;
     const Life::Standing verdict = meant != nullptr ? replaced : suspected;
     if (meant == nullptr && from.ever_met.size() == 1) meant = *from.ever_met.begin();
     for (Life* life : from.ever_met) {
@@ -175,6 +178,9 @@ class Model {
   }
 
   void speak(Place& place, int to) {
+    // Its call would wait out the timeout, as `Replaced.OneThatWasNeitherMetNorNamed*` shows.
+    const bool is_dismissed = place.occupant->standing == suspected || place.occupant->standing == replaced;
+    if (to < 2 && place.occupant == place.unknown_old_life && !is_dismissed) return;
     tell(place, "its life calls endpoint " + std::to_string(to));
     if (call(*place.occupant, place.occupant->node, to)) meet(place, to);
   }

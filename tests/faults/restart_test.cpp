@@ -485,6 +485,39 @@ TEST_P(Replaced, WhatTheSuccessorHasLeftAtClosingStaysAndWhatCameFromThereEarlie
   }
 }
 
+TEST_P(Replaced, WhatAnEarlierHolderOfTheNewAddressHasLeftGoesThoughTheSuccessorHasNotSpoken) {
+  survivor.peers.insert(old_incarnation.endpoint.identity());
+  const Address address = other_domain.endpoint.address();
+  inject_and_close(other_domain, survivor, kOld);
+  const Node successor(settings, {address});
+  survivor.peers.restarted(kOther, address).check();
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kOther, kOld)), Errc::no_message);
+}
+
+TEST_P(Replaced, OneThatWasNeitherMetNorNamedIsRefusedButNotALaterHolderOfItsAddress) {
+  const Address address = old_incarnation.endpoint.address();
+  survivor.peers.insert(address);
+  survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  ASSERT_NE(send_to(old_incarnation, survivor), Errc::ok);
+  old_incarnation.endpoint.close();
+  Node newcomer(settings, {address});
+  newcomer.peers.insert(survivor.endpoint.identity());
+  EXPECT_EQ(send_to(newcomer, survivor), Errc::ok);
+}
+
+TEST_P(Replaced, UnknownPeersMaySwapAddressesAsTheyRestart) {
+  const std::array lives{&old_incarnation, &new_incarnation};
+  for (Node* life : lives) survivor.peers.insert(life->endpoint.address());
+  survivor.peers.restarted(Peer{0}, other_domain.endpoint.address()).check();
+  survivor.peers.restarted(Peer{1}, lives[0]->endpoint.address()).check();
+  survivor.peers.insert(lives[1]->endpoint.identity());
+  for (Node* life : lives) {
+    survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
+    EXPECT_EQ(send_to(*life, survivor), Errc::ok);
+  }
+}
+
 TEST_P(Replaced, WhatASecondLifeHasLeftAtClosingGoesIfAnythingShowsThatItIsOld) {
   enum Sign { third_answers, third_is_named_before, third_is_named_now, is_said_twice };
   for (const Sign sign : {third_answers, third_is_named_before, third_is_named_now, is_said_twice}) {
@@ -723,15 +756,15 @@ class UnreadFailure : public testing::TestWithParam<const char*> {
  protected:
   Status write(Endpoint& endpoint) { return endpoint.write(kOther, region.remote(), bytes_of(kNew)); }
 
-  void await_unread_completion() {
-    pollfd readable{client.queue.descriptor(), POLLIN, 0};
+  static void await_unread_completion(CompletionQueue& queue) {
+    pollfd readable{queue.descriptor(), POLLIN, 0};
     ASSERT_EQ(poll(&readable, 1, 60'000), 1);
   }
 
   void fail_a_write_unread() {
     client.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
     write(client.endpoint).check();
-    await_unread_completion();
+    await_unread_completion(client.queue);
   }
 
   const Settings settings = private_settings(GetParam());
@@ -759,6 +792,31 @@ TEST_P(UnreadFailure, OneInARequestTellsOnlyOnceThatIsWaitedFor) {
     EXPECT_TRUE(!is_waited_for || first.wait().status == Errc::peer_restarted);
     EXPECT_EQ(writer.outcome(write(writer.endpoint)), is_waited_for ? Errc::ok : Errc::peer_restarted);
     EXPECT_EQ(writer.outcome(write(writer.endpoint)), Errc::ok);
+  }
+}
+
+TEST_P(UnreadFailure, OneThatIsDestroyedUnreadTellsNoEndpoint) {
+  enum Way { request, other_endpoints_request, other_endpoints_queue };
+  for (const Way way : {request, other_endpoints_request, other_endpoints_queue}) {
+    for (const bool is_read : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "way " << way << ", read " << is_read);
+      Node writer(settings, {.reads_no_events = way == request});
+      writer.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
+      if (way == other_endpoints_queue) {
+        CompletionQueue queue(writer.domain);
+        Endpoint first(writer.domain, writer.peers, queue);
+        write(first).check();
+        await_unread_completion(queue);
+        EXPECT_TRUE(!is_read || queue.next().value().status == Errc::peer_restarted);
+      } else {
+        Request first = writer.endpoint.async_write(kOther, region.remote(), bytes_of(kNew));
+        while (!first.test()) std::this_thread::yield();
+        EXPECT_TRUE(!is_read || first.wait().status == Errc::peer_restarted);
+      }
+      if (way != request) writer.endpoint = Endpoint(writer.domain, writer.peers, writer.queue);
+      EXPECT_EQ(writer.outcome(write(writer.endpoint)), is_read ? Errc::ok : Errc::peer_restarted);
+      EXPECT_EQ(writer.outcome(write(writer.endpoint)), Errc::ok);
+    }
   }
 }
 
@@ -797,7 +855,7 @@ TEST_P(UnreadFailure, OneThatCameWithTheOldLifesEndLetsNoAccessThroughEither) {
     client.finish(write(client.endpoint));
     client.endpoint.receive(kOther, kOld, {}).check();
     successor.endpoint.close();
-    await_unread_completion();
+    await_unread_completion(client.queue);
     successor.endpoint = Endpoint(successor.domain, successor.peers, successor.queue, {.address = address});
     if (speaks_first) {
       client.endpoint.receive(kAnyPeer, kNew, {}, {.quiet = true}).check();

@@ -8,7 +8,7 @@ namespace sennit::fuzz {
 namespace {
 
 void read_as_packet(Input& input) {
-  const wire::ExpectedNumbers expected{input.number(), input.number(), input.number()};
+  const wire::ExpectedNumbers expected{input.number(), input.number()};
   const ConstBytes packet = input.bytes(SIZE_MAX);
   std::vector<wire::Range> ranges, ranges_again;
   wire::SessionPacket parsed, again;

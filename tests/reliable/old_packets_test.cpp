@@ -25,8 +25,8 @@ struct OldPackets : ::testing::TestWithParam<bool> {
     side.suspended += span;
   }
   /// `a` sends 100 bytes and dies. Its packets reach `b` after `delay`. Returns how many bytes `b` then takes.
-  /// `b` may be suspended for part of that time.
-  std::uint64_t taken_after(Duration delay, Duration suspended = {}) {
+  /// `b` may be suspended for part of that time, and paused for longer.
+  std::uint64_t taken_after(Duration delay, Duration suspended = {}, Duration paused = {}) {
     const std::uint64_t before = b.received;
     std::deque<Packet> held;
     wire.state = [&](const Side& from, Packet& packet) {
@@ -39,6 +39,7 @@ struct OldPackets : ::testing::TestWithParam<bool> {
     Side nobody = side(1, "nobody");
     suspend(b, suspended);
     wire.run(nobody, b, delay - suspended);
+    wire.now += paused;
     b.incoming = held;
     wire.run(nobody, b, 1ms);
     return b.received - before;
@@ -59,6 +60,20 @@ TEST_P(OldPackets, APacketOfAnIdleSessionIsRefusedAfterThePeerTimeout) {
   ASSERT_TRUE(deliver(a, b, 10));
   wire.run(a, b, 1s);
   EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
+}
+
+TEST_P(OldPackets, NoDelayIsSoLongThatItsTimestampsRecur) {
+  for (int bits = 32; bits <= 48; bits += 8) {
+    const Duration period = sennit::wire::kTick * (std::int64_t{1} << bits);
+    for (const Duration delay : {period, period - period / (kPartsPerDrift + 1)}) {
+      struct Trial : OldPackets {
+        void TestBody() override {}
+      } trial;
+      ASSERT_TRUE(trial.deliver(trial.a, trial.b, 10));
+      trial.wire.run(trial.a, trial.b, 1s);
+      EXPECT_EQ(trial.taken_after(1s, {}, delay), 0U) << bits;
+    }
+  }
 }
 
 TEST_P(OldPackets, TheTimeForWhichTheReceiverWasSuspendedCounts) {

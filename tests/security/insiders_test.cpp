@@ -129,6 +129,36 @@ TEST(Insider, IsHeldBackAtAFullQueueUntilItIsRead) {
   }).join();
 }
 
+TEST(Insider, CannotFillAQueueThroughEverNewSessions) {
+  Process([settings = private_settings("shm")](const Channel&) {
+    Node writer(settings), target(settings);
+    const MemoryRegion region = target.domain.allocate(8);
+    const Peer peer = writer.peers.insert(target.endpoint.address());
+    constexpr std::size_t kAtOnce = messaging::kRmaWindow / 2;
+    const auto write = [&](std::size_t count) {
+      for (std::size_t i = 0; i < count; ++i) writer.endpoint.write(peer, region.remote(), {}, {.data = 1}).check();
+    };
+    for (std::size_t posted = 0; posted < Limits::unread_completions; posted += kAtOnce) {
+      write(kAtOnce);
+      writer.finish(kAtOnce);
+    }
+    const Address address = writer.endpoint.address();
+    for (int session = 0; session < 3; ++session) {
+      write(kAtOnce);
+      writer.finish(writer.endpoint.write(peer, region.remote(), {}));
+      writer.endpoint.abort();
+      while (writer.queue.next(0s)) continue;
+      writer.endpoint = Endpoint(writer.domain, writer.peers, writer.queue, {.address = address});
+    }
+    write(1);
+    EXPECT_EQ(writer.next().status, Errc::out_of_resources);
+    std::vector<Completion> entries(4 * kAtOnce);
+    EXPECT_EQ(target.queue.poll(entries), entries.size());
+    write(1);
+    EXPECT_EQ(writer.next().status, Errc::ok);
+  }).join();
+}
+
 TEST(Insider, CannotFillAQueueThroughOneMultiReceive) {
   Process([settings = private_settings("shm")](const Channel&) {
     Node sender(settings);

@@ -26,7 +26,7 @@ class AesGcmImplementation : public testing::TestWithParam<std::string> {
   }
 
   Random random{1};
-  std::array<std::byte, 24> header{};
+  std::array<std::byte, AesGcm::Associated::extent> header{};
   const std::unique_ptr<AesGcm> tested = GetParam() == "openssl" ? AesGcm::make_openssl() : AesGcm::make_ipsec_mb();
   const std::unique_ptr<AesGcm> reference = AesGcm::make_openssl();
 };

@@ -31,7 +31,7 @@ TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
                                    .backlog = 77});
   std::vector<Range> storage;
   SessionPacket parsed;
-  ASSERT_TRUE(parse(packet, {kNearWrap, kNearWrap + 1000, now}, storage, parsed));
+  ASSERT_TRUE(parse(packet, {kNearWrap, kNearWrap + 1000}, storage, parsed));
   EXPECT_EQ(parsed.header.offset, kNearWrap + 200);
   EXPECT_EQ(parsed.ack.cumulative_ack, kNearWrap + 150);
   EXPECT_EQ(storage, ranges);
@@ -83,7 +83,9 @@ TEST(Hello, SaysWhetherKeysAreDrawnWhateverTheSizeOfPackets) {
 TEST(Hello, EveryBitIsSigned) {
   const Secret key = Secret::from_text("key");
   auto packet = sign({.nonce = 1, .echo = 2, .to = Address::ipv4(3, 4), .packet_bytes = 1472}, key);
-  EXPECT_EQ(verify(packet, key).value().to, Address::ipv4(3, 4));
+  EXPECT_EQ(verify(packet, key).value().to, shortened(Address::ipv4(3, 4)));
+  for (const Address& other : {Address::ipv4(2, 4), Address::ipv4(3, 5)})
+    EXPECT_NE(verify(packet, key).value().to, shortened(other));
   EXPECT_EQ(verify(packet, key).value().packet_bytes, 1472);
   EXPECT_FALSE(verify(packet, Secret::from_text("another")));
   for (std::size_t bit = kChecksumBytes * 8; bit < packet.size() * 8; ++bit) {

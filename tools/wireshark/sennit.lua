@@ -3,8 +3,8 @@
 
 local sennit = Proto("sennit", "Sennit")
 
-local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 32, 105, 24
-local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
+local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 26, 34, 105, 24
+local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 65
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, DISMISSAL, EXIT_NOTICE, EXIT_QUERY, ENVELOPE, HEARTBEAT = 0, 1, 4, 6, 7, 8, 9
 local EXIT_BYTES, BUNDLE, HAS_INBOX = 61, 10, 0x80
@@ -16,16 +16,16 @@ local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
-local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 seat:8 "
-  .. "short_to:8 to_port:2 packet_bytes:2 epoch:4"
+local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:7 echo_timestamp:7 from:16 from_port:2 seat:8 "
+  .. "short_to:2 age:4 packet_bytes:2 epoch:4"
 local HELLO_SIZE_AT = 83 -- of packet_bytes, whose lowest bit is a flag
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local HEARTBEAT_LAYOUT = "from:16 from_port:2 stamp:5 echo:5 held_ms:4 machines:2 age_unit_ms:3 processes:1"
 local HEARTBEAT_PURPOSES = { [0] = "question", "reminder", "answer", "ping", "pong", "wake" }
 local PADDED_STEPS = { [1] = true, [2] = true, [6] = true } -- challenge, response and search
-local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
-local HEADER_LAYOUT = "offset:6 timestamp:5"
-local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "
+local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:7 echo:7"
+local HEADER_LAYOUT = "offset:6 timestamp:7"
+local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:7 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "
   .. "peers_root:1 machines_root:1"
 local RECORDS = {
   [0] = { "notices", "" },

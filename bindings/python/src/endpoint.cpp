@@ -60,7 +60,7 @@ void take_number(EndpointHandle& self, Peer peer, std::optional<Address> heir) {
   renumber(self, peer, [&] {
     if (const std::optional<Address> address = self.peers().address_of(peer)) {
       self.lost_numbers.insert(*address);
-      if (!heir) self.receives.note_removed(peer, *address);
+      self.receives.end_tenure(peer, *address);
     }
     return heir ? self.peers().replace(peer, *heir) : self.peers().remove(peer);
   });

@@ -148,7 +148,7 @@ void Receives::enter(Receive& receive) {
     if (!receive.pattern.names_peer()) receive.pattern.source = owner_.peers().insert(receive.claimed.value().address);
     receive.kind = Kind::plain;
   }
-  follow_removed_source(receive);
+  follow_source(receive);
   if (receive.claimed && receive.order == 0) receive.pattern.source = owner_.with_present_number(*receive.claimed).peer;
   if (receive.pattern.names_peer()) receive.tenure = tenure_of(receive.pattern.source);
   receive.room = view ? view->bytes() : Bytes{};
@@ -175,15 +175,15 @@ std::shared_ptr<Tenure> Receives::tenure_of(Peer peer) {
   return tenure;
 }
 
-void Receives::note_removed(Peer peer, const Address& address) {
-  tenure_of(peer)->removed_at = address;
+void Receives::end_tenure(Peer peer, const Address& address) {
+  tenure_of(peer)->last_address = address;
   tenures_.erase(peer);
 }
 
-/// The number of a peer that was removed may be another's by now. A call that names an address inserts it.
-void Receives::follow_removed_source(Receive& receive) {
-  if (!receive.tenure || !receive.tenure->removed_at) return;
-  const Peer source = owner_.peers().insert(receive.tenure->removed_at.value());
+/// The number that the peer had may be another's by now. A call that names an address inserts it.
+void Receives::follow_source(Receive& receive) {
+  if (!receive.tenure || !receive.tenure->last_address) return;
+  const Peer source = owner_.peers().insert(receive.tenure->last_address.value());
   receive.tenure = tenure_of(source);
   if (unseen_.contains(receive.order)) {
     ++unseen_patterns_[key_of({source, receive.pattern.tag, receive.pattern.ignore})];
@@ -199,7 +199,7 @@ void Receives::uncount_pattern(const Pattern& pattern) {
 
 /// If the library refuses, the receive is withdrawn, so that the next look is refused in the same way.
 Status Receives::post(Receive& receive) {
-  follow_removed_source(receive);
+  follow_source(receive);
   Endpoint& endpoint = owner_.endpoint();
   const auto [source, tag, ignore] = receive.pattern;
   const ReceiveOptions options{.context = &receive, .ignore = ignore, .counter = counter_from(receive.counter)};

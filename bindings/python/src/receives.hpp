@@ -35,7 +35,7 @@ struct CounterReader {
 
 /// The time for which a peer has its number, wherever it moves.
 struct Tenure {
-  std::optional<Address> removed_at;  ///< The peer's last address, once it has been removed.
+  std::optional<Address> last_address;  ///< Where the peer was when `remove` or `replace` took its number.
 };
 
 struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
@@ -126,7 +126,7 @@ class Receives {
   /// Call when the program has said that the peer has restarted, so that its messages follow it to its new address.
   /// A rank's number never changes hands, and so needs no `former` address.
   void note_restart(Peer peer, std::optional<Address> former = {});
-  void note_removed(Peer peer, const Address& address);
+  void end_tenure(Peer peer, const Address& address);
   void end_epoch();
   /// Whether this is of a message that an earlier receive has had and given back.
   bool has_gone_back(const Completion& message) const { return uncut_.contains(message.claim); }
@@ -146,7 +146,7 @@ class Receives {
 
   Status post(Receive& receive);
   std::shared_ptr<Tenure> tenure_of(Peer peer);
-  void follow_removed_source(Receive& receive);
+  void follow_source(Receive& receive);
   void uncount_pattern(const Pattern& pattern);
   bool match_after_closing(Receive& receive);
   bool unpost(Receive& receive);

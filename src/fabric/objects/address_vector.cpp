@@ -112,6 +112,7 @@ void AddressVectorState::note_lost_number(PeerIndex index) {
 
 void AddressVectorState::note_listed(PeerIndex index) {
   table_.note_listed(index);
+  left_by_unknown_.erase(index);
   const std::uint64_t first = first_met_at(index);
   if (first == 0) return;
   const std::uint64_t present = present_at(index);
@@ -119,6 +120,13 @@ void AddressVectorState::note_listed(PeerIndex index) {
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->relisted(index);
   }
+}
+
+bool AddressVectorState::admits(std::optional<PeerIndex> index, const Credentials& shown) const {
+  if (!index) return admission_.admits(kUnlistedPeer, 0, shown.incarnation, shown.seat);
+  const auto left = left_by_unknown_.find(*index);
+  if (left != left_by_unknown_.end() && shown.age > now() - left->second && !is_named(shown.incarnation)) return false;
+  return admission_.admits(number_of(*index), incarnation_of(*index), shown.incarnation, shown.seat);
 }
 
 void AddressVectorState::identify(std::uint64_t incarnation) {
@@ -224,13 +232,16 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::uin
   const Restart restart{*was_at, table_.intern(address), incarnation_of(*was_at), successor, is_only_suspected};
   Replacements earlier = incarnations_at(*was_at, std::move(meetings));
   std::ranges::copy(incarnations_before_move(peer), std::back_inserter(earlier.certain));
-  for (const std::uint64_t no_old_life : {std::uint64_t{0}, successor}) earlier.spare(no_old_life);
+  earlier.spare(0);
+  const bool is_unknown = earlier.certain.empty();
+  earlier.spare(successor);
   if (const Status moved = renumber(peer, address); !moved.ok()) return moved;
   identify(successor);
   pin_accesses(restart.now_at);
   if (std::uint64_t* named = incarnations_.find(restart.now_at); named != nullptr && !is_only_suspected) *named = 0;
   first_met_[restart.now_at] = 0;
   restarts_.insert({*was_at, restart.now_at});
+  if (restart.moves() && is_unknown) left_by_unknown_[*was_at] = now();
 
   const std::uint64_t answered = fence(restart);
   // One that answers in place of the named successor is a later life still, unless it is the named predecessor.

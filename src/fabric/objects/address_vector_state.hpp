@@ -9,9 +9,11 @@
 #include <set>
 #include <vector>
 
+#include "base/credentials.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/admission.hpp"
 #include "fabric/objects/domain_state.hpp"
+#include "fabric/objects/queue_state.hpp"
 #include "messaging/messenger.hpp"
 #include "paths/directory.hpp"
 #include "sennit/address_vector.hpp"
@@ -40,12 +42,19 @@ struct Replacements {
   }
 };
 
-class QueueState;
+class RequestState;
+
+/// Where a failure may lie unread. One that is destroyed unread has told of nothing, and so stays unread.
+struct FailureSite {
+  std::weak_ptr<const QueueState> queue;
+  std::shared_ptr<const std::atomic<bool>> queue_was_drained;
+  std::shared_ptr<const RequestState> request;
+};
 
 /// A restart of which a failed access has told the application.
 struct KnownRestart {
   std::uint64_t meant = 0, successor = 0;
-  std::weak_ptr<QueueState> failed_in{};  ///< Where that failure may still lie unread.
+  std::optional<FailureSite> failed_in{};
 };
 
 using LastMet = messaging::Messenger::LastMet;
@@ -108,11 +117,8 @@ class AddressVectorState : public InDomain,
   const Admission& admission() const { return admission_; }
   void set_admission(const Admission& admission) { admission_ = admission; }
   std::uint64_t own_seat() const { return admission_.own_seat; }
-  /// Whether a process that shows this incarnation and seat may open a session from the address, if that has an index.
-  bool admits(std::optional<PeerIndex> index, std::uint64_t incarnation, std::uint64_t seat) const {
-    return admission_.admits(index ? number_of(*index) : kUnlistedPeer, index ? incarnation_of(*index) : 0, incarnation,
-                             seat);
-  }
+  /// Whether a process that shows this may open a session from the address, if that has an index.
+  bool admits(std::optional<PeerIndex> index, const Credentials& shown) const;
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
 
@@ -190,6 +196,8 @@ class AddressVectorState : public InDomain,
   /// The incarnations that were said to have restarted at their address while nobody answered there. The next session
   /// there shows which of them have been replaced.
   std::map<PeerIndex, Replacements> unconfirmed_;
+  /// When each address was left by a restart whose old life nobody had met or named. That is whoever had it then.
+  std::map<PeerIndex, Time> left_by_unknown_;
   std::map<Peer, Origin> origins_;
   std::map<PeerIndex, KnownRestart> known_restarts_;
   std::uint32_t numbers_given_ = 0;

@@ -14,6 +14,11 @@ constexpr std::size_t kLeastCapacity = 16;
 
 }  // namespace
 
+QueueState::~QueueState() {
+  const auto is_failure = [](const Entry& entry) { return is_peer_failure(entry.completion.status.code()); };
+  *was_drained_ = !holding_failures_ && std::ranges::none_of(std::span(entries_).subspan(first_), is_failure);
+}
+
 void QueueState::push_when_full(const Completion& completion, ResultOrigin origin) noexcept {
   if (make_room()) {
     entries_.emplace_back(completion, origin);

@@ -133,7 +133,7 @@ void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   if (request.counter != nullptr)
     Access::state(*request.counter)->count(completion.status, concerns_team(completion, peer));
   name_peer(completion, peer);
-  if (reads_no_events_ && is_peer_failure(completion.status.code()))
+  if (reads_no_events_ ? is_peer_failure(completion.status.code()) : completion.status == Errc::peer_restarted)
     static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
   request.origin = peers_.origin(peer);
   request.concerns_team = concerns_team(completion, peer);
@@ -161,20 +161,22 @@ bool Reporter::completions_piled_up() const {
   return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
 }
 
-bool Reporter::completions_overflow() const {
-  return receive_queue_ && receive_queue_->size() >= 2 * Limits::unread_completions;
+FailureSite Reporter::failure_site(PeerIndex peer) const {
+  const auto failed = failed_requests_.find(peer);
+  return {send_queue_, send_queue_ ? send_queue_->was_drained() : nullptr,
+          failed != failed_requests_.end() ? failed->second : nullptr};
 }
 
 bool Reporter::has_unread_failure(PeerIndex peer) const {
-  const auto has_one = [&](const std::shared_ptr<QueueState>& queue) {
-    return queue && queue->has_unread_failure(peers_.table().address_of(peer));
+  const Address& address = peers_.table().address_of(peer);
+  const auto has_one = [&](const FailureSite& site) {
+    if (site.request && !site.request->was_read()) return true;
+    const auto queue = site.queue.lock();
+    return queue ? queue->has_unread_failure(address) : site.queue_was_drained && !*site.queue_was_drained;
   };
-  if (has_one(send_queue_) || has_one(receive_queue_)) return true;
-  if (const auto failed = failed_requests_.find(peer); failed != failed_requests_.end()) {
-    if (const auto request = failed->second.lock(); request && !request->was_read()) return true;
-  }
+  if (has_one(failure_site(peer)) || (receive_queue_ && receive_queue_->has_unread_failure(address))) return true;
   const auto known = peers_.known_restarts().find(peer);
-  return known != peers_.known_restarts().end() && has_one(known->second.failed_in.lock());
+  return known != peers_.known_restarts().end() && has_one(known->second.failed_in.value_or(FailureSite{}));
 }
 
 void Reporter::restart_told(PeerIndex peer) {

@@ -14,8 +14,6 @@
 
 namespace sennit::fabric {
 
-class RequestState;
-
 /// Takes what a messenger reports to the endpoint's queues, counters and events, naming peers as the application does.
 class Reporter final : public messaging::Sink {
  public:
@@ -26,7 +24,6 @@ class Reporter final : public messaging::Sink {
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
-  bool completions_overflow() const override;
   bool has_unread_failure(PeerIndex peer) const override;
   void restart_told(PeerIndex peer) override;
   void needs_caller() override;
@@ -52,7 +49,7 @@ class Reporter final : public messaging::Sink {
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
 
-  const std::shared_ptr<QueueState>& send_queue() const { return send_queue_; }
+  FailureSite failure_site(PeerIndex peer) const;
   const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
@@ -92,8 +89,8 @@ class Reporter final : public messaging::Sink {
   bool suspended_ = false;
   std::vector<PutOff> put_off_;
   const bool reads_no_events_;
-  /// With `reads_no_events_`, the last request that each peer's failure has ended.
-  std::map<PeerIndex, std::weak_ptr<RequestState>> failed_requests_;
+  /// The last request that each peer's restart has ended, or with `reads_no_events_` any failure of that peer.
+  std::map<PeerIndex, std::shared_ptr<RequestState>> failed_requests_;
 };
 
 }  // namespace sennit::fabric

@@ -55,8 +55,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
   }
   known_restarts_ = peers_->known_restarts();
   for (const auto& [peer, restart] : known_restarts_) {
-    if (restart.meant == peers_->meant_at(peer) && !restart.failed_in.expired())
-      messenger_.await_reading_of_restart(peer);
+    if (restart.meant == peers_->meant_at(peer) && restart.failed_in) messenger_.await_reading_of_restart(peer);
   }
   messenger_.attach(router_);
   messenger_.apply(port.options());
@@ -97,17 +96,18 @@ std::string Stack::name_of(PeerIndex peer) const {
   return sennit::name_of(number, peers_->table().address_of(peer));
 }
 
-bool Stack::admits(std::optional<PeerIndex> peer, std::uint64_t incarnation, std::uint64_t seat) const {
+bool Stack::admits(std::optional<PeerIndex> peer, const Credentials& shown) const {
   const std::uint64_t only = peer && port_.options().only_named_incarnations ? peers_->incarnation_of(*peer) : 0;
-  return only != 0 ? incarnation == only : peers_->admits(peer, incarnation, seat);
+  return only != 0 ? shown.incarnation == only : peers_->admits(peer, shown);
 }
 
 void Stack::open_shm() {
   if (const shm::Listener* listener = port_.listener()) {
     const shm::Door door{[this] { return peers_->own_seat(); },
-                         [this](const Address& address, std::uint64_t incarnation, std::uint64_t seat) {
-                           return admits(peers_->table().find(address), incarnation, seat);
-                         }};
+                         [this](const Address& address, const Credentials& shown) {
+                           return admits(peers_->table().find(address), shown);
+                         },
+                         [this] { return now() - port_.born() + port_.time_suspended(); }};
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
                                port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys, door);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
@@ -290,7 +290,7 @@ void Stack::share_known_restart(PeerIndex peer) {
   if (!messenger_.warned_of_restart().contains(peer) || was_renamed(peer)) return;
   KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
   if (restart.meant == 0 || restart.successor == 0 || restart.meant == restart.successor) return;
-  if (!present_at(peer).value_or(Acquaintance{}).draws_keys) restart.failed_in = reporter_.send_queue();
+  if (!present_at(peer).value_or(Acquaintance{}).draws_keys) restart.failed_in = reporter_.failure_site(peer);
   peers_->known_restarts()[peer] = restart;
   messenger_.forget_warning(peer);
 }
@@ -385,9 +385,9 @@ bool Stack::keeps_ambiguous_messages(const Restart& restart) const {
 void Stack::fence_old_incarnation(const Restart& restart) {
   const PeerIndex was_at = restart.was_at, now_at = restart.now_at;
   // Only messages whose fate depends on the answer are worth a call at an address that may be vacant.
-  const bool calls = keeps_ambiguous_messages(restart);
-  const bool pings = calls || router_.in_contact(now_at);
   LastMet last_met = judge_last_met(restart);
+  const bool calls = restart.successor == 0 && last_met != LastMet::unknown && messenger_.keeps_messages_of(now_at);
+  const bool pings = calls || router_.in_contact(now_at);
   if (last_met == LastMet::unidentified && !pings) last_met = LastMet::unknown;
   successors_.erase(now_at);
   if (!restart.is_only_suspected) successors_.emplace(now_at, restart.successor);

@@ -123,7 +123,7 @@ class Stack {
   std::optional<Acquaintance> present_at(PeerIndex peer) const;
   /// Tells the messenger whether the open session, if any, is with the incarnation that is meant. True if it is.
   bool check_name(PeerIndex peer, bool restart_was_reported);
-  bool admits(std::optional<PeerIndex> peer, std::uint64_t incarnation, std::uint64_t seat) const;
+  bool admits(std::optional<PeerIndex> peer, const Credentials& shown) const;
   void open_shm();
   void open_datagrams();
   void met_obstacle(const Address& peer, Obstacle obstacle);

@@ -27,7 +27,14 @@ void Answers::hold(PeerState& peer_state, Held answer) {
   if (!try_allocating(add)) peer_states_.abort(peer_state.peer, Errc::out_of_resources);
 }
 
+void Answers::session_ended(PeerIndex peer) {
+  const auto held = held_.extract(peer);
+  if (held && sink_.completions_piled_up())
+    static_cast<void>(try_allocating([&] { abandoned_[peer] += held.mapped().size(); }));
+}
+
 void Answers::send_held() {
+  if (!sink_.completions_piled_up()) abandoned_.clear();
   for (const auto& [peer, held] : std::exchange(held_, {})) {
     PeerState* peer_state = peer_states_.get(peer);
     if (peer_state == nullptr) {

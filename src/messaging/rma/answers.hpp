@@ -22,7 +22,13 @@ class Answers {
   void confirm_write_with_data(PeerState& peer_state, std::uint32_t request);
   /// Call when a doubt has ended, or a full queue has room again.
   void send_held();
-  void session_ended(PeerIndex peer) { held_.erase(peer); }
+  void session_ended(PeerIndex peer);
+  /// Whether the peer's ended sessions have added over a window to a queue that is still full. Waiting would not stop
+  /// such a peer, since each new session brings a new window.
+  bool has_evaded_window(PeerIndex peer) const {
+    const auto found = abandoned_.find(peer);
+    return found != abandoned_.end() && found->second > kRmaWindow;
+  }
 
  private:
   struct Held {
@@ -37,6 +43,7 @@ class Answers {
   const ClosedKeys& closed_keys_;
   const Sink& sink_;
   std::map<PeerIndex, std::vector<Held>> held_;
+  std::map<PeerIndex, std::size_t> abandoned_;  ///< The answers that were held when sessions ended.
 };
 
 }  // namespace sennit::messaging

@@ -90,7 +90,8 @@ void Responder::start_write(PeerState& peer_state, IncomingRma& write) {
     const Errc found = write.strides ? region->check(access.offset, *write.strides, Rights::write)
                                      : region->check(access.offset, write.size, Rights::write);
     if (found != Errc::ok) return found;
-    if ((write.data && sink_.completions_overflow()) || (is_staged(peer_state) && !buffers_.prepare_staging()))
+    if ((write.data && replies_.answers().has_evaded_window(peer_state.peer)) ||
+        (is_staged(peer_state) && !buffers_.prepare_staging()))
       return Errc::out_of_resources;
     return write.accumulator ? write.accumulator->begin(regions_, target_of(*region, write), write.size) : Errc::ok;
   };

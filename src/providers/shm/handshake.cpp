@@ -1,8 +1,10 @@
 #include "providers/shm/handshake.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 
+#include "base/clock.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "providers/shm/user_namespace.hpp"
 
@@ -81,7 +83,9 @@ Handshake::Step Handshake::advance() {
   result_.draws_keys = message.draws_keys != 0;
   if (message.kind == Kind::dismissal) return Step::dismissed;
   if (is_replaced(message.endpoint_incarnation)) return dismiss();
-  if (!self_.door.admits(message.from, message.endpoint_incarnation, message.seat)) return Step::broken;
+  // A message is younger than the one that it answers, and no session opens without an answer.
+  const EndpointAge age = std::bit_cast<EndpointAge>(message.age) + (sent_at_ ? now() - *sent_at_ : Duration::zero());
+  if (!self_.door.admits(message.from, {message.endpoint_incarnation, message.seat, age})) return Step::broken;
   return answer(message, files);
 }
 
@@ -145,10 +149,12 @@ bool Handshake::sender_matches(const Message& message) const {
 }
 
 Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> files) {
+  sent_at_ = now();
   Message message{.kind = kind,
                   .from = self_.address,
                   .epoch = static_cast<std::uint16_t>(self_.epoch),
                   .user = user_,
+                  .age = std::bit_cast<std::uint32_t>(self_.door.age()),
                   .incarnation = self_.incarnation,
                   .endpoint_incarnation = self_.endpoint_incarnation,
                   .draws_keys = self_.draws_keys,

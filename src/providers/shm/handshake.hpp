@@ -127,7 +127,8 @@ class Handshake {
     Kind kind{};
     Address from;
     std::uint16_t epoch = 0;  ///< The low 16 bits of the sender's epoch.
-    std::uint64_t user = 0;
+    uid_t user = 0;
+    std::uint32_t age = 0;  ///< The bits of an `EndpointAge`.
     Incarnation incarnation{};
     std::uint64_t incarnation_address =
         /// Where the sender keeps its incarnation in its own memory, for cross-memory attach. It is sent only to a peer
@@ -154,6 +155,7 @@ class Handshake {
   Kind expected_;
   uid_t user_;  ///< Who the kernel tells the other side that we are.
   Digest last_signature_{};
+  std::optional<Time> sent_at_;
   bool held_up_ = false;
   /// The client's descriptor of the session's memory, kept until it has been sent with the offer.
   FileDescriptor session_file_;

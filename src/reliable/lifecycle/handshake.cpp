@@ -126,7 +126,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
     ++statistics_.dropped_stale_hello;
     return hellos_.dismiss(peer, hello.nonce, now);
   }
-  if (!options_.admits(peer, hello.incarnation, hello.seat)) {
+  if (!options_.admits(peer, {hello.incarnation, hello.seat, hello.age})) {
     ++statistics_.dropped_stale_hello;
     return;
   }
@@ -164,7 +164,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
       } else if (hello.padded_both_ways()) {
-        proof_of_life_.answered(active, std::min(sessions_.challenged_at(hello, now), now), true, now);
+        proof_of_life_.answered(active, std::min(sessions_.challenged_at(hello), now), true, now);
       }
       break;
     }
@@ -237,7 +237,7 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
 
 void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, bool inherits_operations, Time now) {
   // The answer may have been on its way for seconds, and its sender dead for as long.
-  const Time challenged = sessions_.challenged_at(hello, now);
+  const Time challenged = sessions_.challenged_at(hello);
   const bool padded = hello.padded_both_ways();
   // Operations that have long waited keep their deadline until data is shown to pass, as they would in the old session.
   const bool in_doubt = inherits_operations && hellos_.long_silent(active.peer, now);

@@ -22,7 +22,7 @@ void PacketInput::Run::take(Bytes packet) {
                   : !rx_.protection_.unseal(packet, *active_.session, active_.packet_numbers))
     return;
   wire::SessionPacket parsed;
-  const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
+  const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent()};
   if (!wire::parse(packet, expected, rx_.range_storage_, parsed)) {
     ++rx_.statistics_.dropped_malformed;
     return;
@@ -32,7 +32,8 @@ void PacketInput::Run::take(Bytes packet) {
   }
   ++sample_.packets;
   active_.session->took_packet = true;
-  last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
+  last_timestamp_ = parsed.header.timestamp;
+  active_.in.saw_timestamp(last_timestamp_, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
 }

@@ -16,7 +16,7 @@ constexpr Duration kMostReordering = std::chrono::milliseconds(20);
 constexpr int kLevelOfStall = 3;
 // An acknowledgement must get through where data does not. It always fits the smallest packet, and if the sender
 // seems not to hear it, it gets smaller still.
-constexpr std::size_t kMostSackBlocks = 60;
+constexpr std::size_t kMostSackBlocks = 59;
 constexpr std::size_t kFewSackBlocks = 4;
 static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes + wire::InboxName::kBytes +
                   AckFrame::kPaddingSizeBytes + kMostSackBlocks * AckFrame::kBytesPerSackBlock +
@@ -33,15 +33,11 @@ ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEsti
       jitter_(&jitter),
       times_grants_(times_grants) {}
 
-wire::Timestamp ReceiveState::saw_timestamp(wire::Timestamp short_timestamp, Time arrived) {
-  // The first is put far from 0, so that an older one can be widened too.
-  constexpr wire::Timestamp kOrigin = wire::Timestamp{1} << 62;
-  const wire::Timestamp timestamp = wire::widen_peer_timestamp(short_timestamp, timestamp_.value_or(kOrigin));
+void ReceiveState::saw_timestamp(wire::Timestamp timestamp, Time arrived) {
   if (!timestamp_ || timestamp > *timestamp_) {
     timestamp_ = timestamp;
     timestamp_arrived_ = arrived;
   }
-  return timestamp;
 }
 
 void ReceiveState::saw_reordered(wire::Timestamp timestamp, Time arrived) {
@@ -130,12 +126,11 @@ void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool br
 }
 
 bool ReceiveState::predicts(const wire::WholeTurn& turn) const {
-  return caught_up() && turn.offset == reassembly.in_order() &&
-         wire::widen_peer_timestamp(turn.timestamp, *timestamp_) > *timestamp_;
+  return caught_up() && turn.offset == reassembly.in_order() && turn.timestamp > *timestamp_;
 }
 
 void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived) {
-  *timestamp_ = ack_timestamp_ = wire::widen_peer_timestamp(turn.timestamp, *timestamp_);
+  *timestamp_ = ack_timestamp_ = turn.timestamp;
   timestamp_arrived_ = arrived;
   spread = false;
   peer_inbox = turn.inbox;

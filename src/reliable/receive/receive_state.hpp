@@ -44,8 +44,7 @@ class ReceiveState {
   wire::InboxName own_inbox, peer_inbox;
   RepairUndo repair_undo;
 
-  /// Notes the truncated timestamp of a packet of the peer's, and returns it widened to 64 bits.
-  wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);
+  void saw_timestamp(wire::Timestamp timestamp, Time arrived);
   /// How much earlier a packet with this timestamp was sent than the newest packet that has arrived.
   Duration age_behind_newest(wire::Timestamp timestamp) const {
     return static_cast<std::int64_t>(*timestamp_ - timestamp) * wire::kTick;

@@ -47,47 +47,39 @@ class AgeClock {
 
 class PeerClock {
  public:
-  bool is_known() const { return offset_ != kUnknown; }
+  bool is_known() const { return lead_ != kUnknown; }
 
   /// Call with the timestamp of a packet that is known to have been sent at our time `earliest` or later.
   void sent_after(wire::Timestamp theirs, Time earliest, Time now, Duration limit) {
     const Duration bound = std::max(now - earliest, Duration::zero());
     if (bound >= limit) return;
     const Duration age = age_of(theirs, now);
-    if (!is_known() || bound < age || age <= -limit) tie(theirs, now - bound);
+    if (bound < age || age <= -limit) tie(theirs, now - bound);
   }
 
   /// Whether the packet with this timestamp is known to be younger than `limit`.
   bool admits(wire::Timestamp theirs, Time now, Duration limit) {
     const Duration age = age_of(theirs, now);
-    // Timestamps wrap, so what seems to come from far in the future may as well be very old.
-    if (!is_known() || age >= limit || age <= -limit) return false;
+    // A clock that has leapt so far ahead must answer ours again.
+    if (age >= limit || age <= -limit) return false;
     if (age < Duration::zero()) tie(theirs, now);
     return true;
   }
 
   /// How old a packet that is admitted can be.
   Duration age_of(wire::Timestamp theirs, Time now) const {
-    return wire::kTick * kTicksInStep * static_cast<std::int32_t>(own_steps(now) - steps(theirs) - offset_);
+    return is_known() ? lead_of(now, theirs) - lead_ : Duration::max();
   }
 
  private:
-  static constexpr std::uint32_t kUnknown = 0;
-  /// A step is so many ticks that 32 bits of steps wrap together with the timestamps on the wire.
-  static constexpr int kTicksInStep = wire::kTimestampPeriod >> 32;
+  static constexpr Duration kUnknown = Duration::min();
 
-  static std::uint32_t steps(wire::Timestamp timestamp) { return static_cast<std::uint32_t>(timestamp / kTicksInStep); }
-  static std::uint32_t own_steps(Time time) {
-    return steps(wire::timestamp_of(time + time.time_since_epoch() / kPartsPerDrift));
+  static Duration lead_of(Time ours, wire::Timestamp theirs) {
+    return ours + ours.time_since_epoch() / kPartsPerDrift - wire::time_of(theirs);
   }
+  void tie(wire::Timestamp theirs, Time ours) { lead_ = lead_of(ours, theirs); }
 
-  void tie(wire::Timestamp theirs, Time ours) {
-    offset_ = own_steps(ours) - steps(theirs);
-    if (offset_ == kUnknown) --offset_;
-  }
-
-  /// The least by which our clock is ahead of the peer's, in steps that wrap.
-  std::uint32_t offset_ = kUnknown;
+  Duration lead_ = kUnknown;  ///< The least by which our clock is ahead of the peer's.
 };
 
 }  // namespace sennit::reliable

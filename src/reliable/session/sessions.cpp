@@ -90,34 +90,35 @@ std::optional<PeerIndex> Sessions::connecting_with(std::uint64_t nonce) const {
   });
 }
 
-Time Sessions::challenged_at(const wire::Hello& hello, Time now) const {
+Time Sessions::challenged_at(const wire::Hello& hello) const {
   if (hello.introduction) {
     const Duration known_for = wire::time_of(hello.echo_timestamp).time_since_epoch();
     return options_.born + known_for - known_for / kPartsPerDrift;
   }
-  return wire::time_of(wire::widen_own_timestamp(hello.echo_timestamp, wire::timestamp_of(now)));
+  return wire::time_of(hello.echo_timestamp);
 }
 
 // The two clocks agreed at our birth, and an introduction counts from there by the peer's.
-Time Sessions::earliest_sent(const wire::Hello& hello, Time now) const {
-  return hello.introduction ? challenged_at(hello, now) : age_clock_.earliest(challenged_at(hello, now));
+Time Sessions::earliest_sent(const wire::Hello& hello) const {
+  return hello.introduction ? challenged_at(hello) : age_clock_.earliest(challenged_at(hello));
 }
 
 void Sessions::read_clock(PeerIndex peer, const wire::Hello& hello, Time now) {
-  const Time sent = earliest_sent(hello, now), present = age_clock_.present(now);
+  const Time sent = earliest_sent(hello), present = age_clock_.present(now);
   if (sent <= present) clocks_[peer].sent_after(hello.timestamp, sent, present, age_limit());
 }
 
 bool Sessions::is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const {
-  const Duration age = age_clock_.present(now) - earliest_sent(hello, now);
+  const Duration age = age_clock_.present(now) - earliest_sent(hello);
   if (age < Duration::zero() || age >= age_limit()) return false;
+  if (!options_.admits(peer, {hello.incarnation, hello.seat, hello.age + age})) return false;
   if (hello.introduction) {
     // It answers no challenge. So it is taken only while nothing here speaks of another incarnation at its address.
     const std::uint64_t named = options_.named_incarnation(peer);
     return !session.needs_challenge && (named == 0 || named == hello.incarnation);
   }
   const Time* voided_until = voided_until_.find(peer);
-  return voided_until == nullptr || challenged_at(hello, now) >= *voided_until;
+  return voided_until == nullptr || challenged_at(hello) >= *voided_until;
 }
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -223,6 +224,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .next_nonce = open ? next_nonce(peer, session) : 0,
           .incarnation = incarnation(),
           .seat = options_.seat(),
+          .age = age_clock_.present(now) - options_.born,
           .timestamp = wire::Hello::stamp(now, false),
           .echo_timestamp = introduces ? wire::timestamp_of(Time(known_for)) : peer_timestamp,
           .from = own_address_,

@@ -113,7 +113,7 @@ class Sessions {
 
   /// The earliest time at which the hello can have been sent. Unless it is an introduction, that is when we sent the
   /// one that it answers.
-  Time challenged_at(const wire::Hello& hello, Time now) const;
+  Time challenged_at(const wire::Hello& hello) const;
   /// What is known of the peer's clock in the present session.
   PeerClock& clock_of(PeerIndex peer) { return clocks_[peer]; }
   /// Learns the peer's clock from a hello of the present session.
@@ -167,7 +167,7 @@ class Sessions {
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
   /// As `challenged_at`, by the `AgeClock`.
-  Time earliest_sent(const wire::Hello& hello, Time now) const;
+  Time earliest_sent(const wire::Hello& hello) const;
   bool is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const;
   std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
   std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;

@@ -18,7 +18,7 @@ class AesGcm {
   using Key = std::array<std::byte, 32>;
   using Tag = std::array<std::byte, 16>;
   /// The packet's header, which is authenticated but not encrypted.
-  using Associated = std::span<const std::byte, 24>;
+  using Associated = std::span<const std::byte, 26>;
 
   /// Makes the faster of the two implementations that is available. Call `set_key` before using it.
   static std::unique_ptr<AesGcm> make();

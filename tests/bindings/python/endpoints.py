@@ -57,6 +57,20 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(request.wait(30).address, successor.address)
         self.server.receive(0, 1, bytearray(2)).wait(30)
 
+    def test_a_receive_stays_with_a_replaced_peer_whenever_its_wait_times_out(self) -> None:
+        for times_out_first in True, False:
+            first, heir = self.enterContext(sennit.Endpoint()), self.enterContext(sennit.Endpoint())
+            peer = self.server.peers.insert(first.address)
+            request = self.server.receive(first.address, 1, bytearray(2))
+            if times_out_first:
+                self.assertRaises(sennit.TimedOut, request.wait, 0)
+            self.server.peers.replace(peer, heir.address)
+            self.assertRaises(sennit.TimedOut, request.wait, 0)
+            for sender in heir, first:
+                sender.inject(self.server.address, 1, b"hi")
+            self.assertEqual(request.wait(30).address, first.address)
+            self.server.receive(peer, 1, bytearray(2)).wait(30)
+
     def test_a_confirmed_message_follows_its_senders_number_through_many_restarts(self) -> None:
         request, buffer = self.server.receive(self.client.address, 1, bytearray(3)), bytearray(3)
         self.client.send(self.server.address, 1, b"old").wait(30)

@@ -3,7 +3,7 @@ hide a repeat, but cannot make one up. The offsets are those of docs/internals/p
 
 import hashlib
 
-ENVELOPE, HEADER, TRAILER, HELLO = 61, 24, 24, 105
+ENVELOPE, HEADER, TRAILER, HELLO = 65, 26, 24, 105
 KIND, SESSION_ID, SOURCE_IP, SAMPLE = 12, slice(4, 12), slice(27, 31), slice(700, 740)
 IS_SESSION, IS_ENVELOPE, HAS_HELLO = 0, 8, 0x40
 DELIVER, FORWARD, RELAYED = range(3)

@@ -36,11 +36,7 @@ static const sennit::test::Scenarios kTable{
       job 40 -n 2 -- counted_sends 50000
     )sh"},
 
-    {.name = "many_writers_fail_at_busy_target",
-     .seconds = 60,
-     .cores = sennit::test::kOwnCores,
-     .open = "Accepted writes fail with out_of_resources",
-     .script = R"sh(
+    {.name = "many_writers_fail_at_busy_target", .seconds = 60, .cores = sennit::test::kOwnCores, .script = R"sh(
       needs "20,000 descriptors" ulimit -n 20000
       export SENNIT_PROVIDERS=udp
       trial() {

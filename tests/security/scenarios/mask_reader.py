@@ -90,8 +90,8 @@ while time.time() < end:
     elif source == TARGET and kind in (0, 1):
         hello = data if kind == 1 else data[-105:]
         seed = (struct.unpack_from("<Q", hello, 4)[0] ^ short_hash(wire(*RELAY))) & 0xFFFFFF
-    elif data[12] == 0x18 and len(data) >= 61 + 24 and data[33:51] == wire(*TARGET):  # To be forwarded to the target.
-        sender, packet = data[15:33], data[61:]
+    elif data[12] == 0x18 and len(data) >= 65 + 26 and data[33:51] == wire(*TARGET):  # To be forwarded to the target.
+        sender, packet = data[15:33], data[65:]
         seen += 1
         offsets.setdefault(sender, set()).add(packet[13:19])
         # A session has one id, so two of its packets that show the same are under the same mask, however that is made.
@@ -109,7 +109,7 @@ while time.time() < end:
         for offset in offsets[sender]:
             for session in guesses:
                 port.sendto(
-                    sealed(session, b"\0" + offset + pair[1][19:24] + struct.pack("<I", len(header)) + header), TARGET
+                    sealed(session, b"\0" + offset + pair[1][19:26] + struct.pack("<I", len(header)) + header), TARGET
                 )
 print(f"stranger: saw {seen} relayed packets, of which {reused} reused a mask")
 exit(1 if reused else 0 if seen >= 100 and seed is not None else 2)

@@ -34,9 +34,9 @@ while time.time() < end:
     if b"pay 100" in data:  # The envelope's tag does not cover the packet, and a masked CRC is still linear.
         new = data.replace(b"pay 100", b"pay 999")
         altered.append(
-            new[:61]
-            + struct.pack("<I", struct.unpack_from("<I", data, 61)[0] ^ crc(data[65:]) ^ crc(new[65:]))
-            + new[65:]
+            new[:65]
+            + struct.pack("<I", struct.unpack_from("<I", data, 65)[0] ^ crc(data[69:]) ^ crc(new[69:]))
+            + new[69:]
         )
 port.close()
 print(f"left the port with {len(altered)} packets", flush=True)

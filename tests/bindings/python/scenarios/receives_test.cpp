@@ -87,10 +87,7 @@ static const sennit::test::Scenarios kTable{
      .open = "the message of a closed receive comes after a later result that the program has taken",
      .script = "py 60 closed_after_later_result.py"},
 
-    {.name = "unmet_old_life_gets_back_in",
-     .seconds = 10,
-     .open = "its message is delivered after `restarted`",
-     .script = R"sh(
+    {.name = "unmet_old_life_gets_back_in", .seconds = 10, .script = R"sh(
       trial() { control logged py 60 unmet_old_life.py $1; has 0 WRONG; }
       control trial met
       trial unmet

@@ -1,11 +1,11 @@
-// The timestamps on the wire wrap every 78 hours.
+// No pause is too long for the timestamps on the wire.
 #include "reliable/pair.hpp"
 #include "wire/packet.hpp"
 
 namespace sennit::reliable::testing {
 namespace {
 
-TEST(TimestampWrap, AnEncryptedPacketReplayedAtAnyAgeIsDroppedUnread) {
+TEST(LongPause, AnEncryptedPacketReplayedAtAnyAgeIsDroppedUnread) {
   for (const Duration age : {0h, 1h, 40h, 78h, 120h}) {
     Side a{1, "a", "key", true}, b{2, "b", "key", true};
     Wire wire;
@@ -25,7 +25,7 @@ TEST(TimestampWrap, AnEncryptedPacketReplayedAtAnyAgeIsDroppedUnread) {
   }
 }
 
-TEST(TimestampWrap, AJobSuspendedInMidTransferForDaysCarriesOn) {
+TEST(LongPause, AJobSuspendedInMidTransferForDaysCarriesOn) {
   for (const Duration pause : {30h, 40h, 70h, 120h}) {
     Side a{1, "a"}, b{2, "b"};
     Wire wire;
