@@ -23,15 +23,16 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [checkpoint_trusts_other_users_folder](checkpoint_trusts_other_users_folder.md) | fixed | A save followed another user's links |
 | [late_spare_gives_older_version](late_spare_gives_older_version.md) | fixed | A late spare or an early failure gave an older version |
 | [lost_lender_calls_version_lost](lost_lender_calls_version_lost.md) | fixed | A machine that failed amid a restore made an intact version count as lost |
+| [stalled_disk_blocks_flush](stalled_disk_blocks_flush.md) | open | Some calls wait for as long as a disk stalls |
 | [later_spare_is_never_told](later_spare_is_never_told.md) | fixed | A spare that came after the first write was never told of a version |
 | [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | partly fixed | A job with room to grow was refused a version, on all the disks that it ever had |
 | [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | fixed | Another team's silent rank held a first restore or save up for 17 s |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
 | [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | A job of another shape restores less than its program may think |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
-| [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | fixed | `verify` passed folders with links, which no job restores |
+| [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | partly fixed | `verify` passed folders with links, which no job restores |
 | [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |
-| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | fixed | All ranks leave with state that is only in memory, and succeed |
+| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | partly fixed | All ranks leave with state that is only in memory, and succeed |
 | [cut_off_team_ends_its_successor](cut_off_team_ends_its_successor.md) | fixed | A cut-off team of one ends the team that replaces it |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [crash_off_direct_path_is_late](crash_off_direct_path_is_late.md) | partly fixed | A crash behind a detour or a second adapter took the whole timeout |

@@ -190,6 +190,19 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 3 flush
       must test -s m0/checkpoint/version-2.*/part-0
     )sh"},
+    {.name = "verify_passes_folder_without_a_team", .open = "It names the team, but exits with 0", .script = R"sh(
+      control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush
+      control $sennit checkpoint verify a
+      rm -r a/team-1
+      $sennit checkpoint verify a; is $? 1
+    )sh"},
+    {.name = "marks_break_backups",
+     .open = "The other team's mark counts as a lost version",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' teams 9 flush
+      control $sennit checkpoint verify disk[01]/a
+      must $sennit checkpoint verify disk0/a
+    )sh"},
     {.name = "job_without_disks_finds_nothing_saved",
      .open = "The job begins afresh, and gets no `data_lost`",
      .script = kOwnDisks + R"sh(
