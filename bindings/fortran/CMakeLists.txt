@@ -15,6 +15,8 @@ foreach(name error op)
 endforeach()
 file(CONFIGURE OUTPUT ${generated}/enumerations.inc CONTENT "${enumerations}")
 
+add_library(sennit_fortran SHARED sennit.f90 calls.cpp)
+
 # The generic procedures. Where several specific ones fit, gfortran takes the last.
 macro(add_specific generic specific)
   string(APPEND generics "interface sennit_${generic}\n  procedure ${specific}\nend interface\n")
@@ -22,6 +24,7 @@ endmacro()
 set(take_text send receive read write broadcast all_gather checkpoint_read)
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   set_property(SOURCE calls.cpp PROPERTY COMPILE_DEFINITIONS SENNIT_GFORTRAN)
+  target_sources(sennit_fortran PRIVATE gfortran/size.f90)
   foreach(kind 1 4)
     configure_file(gfortran/text.inc.in ${generated}/text_${kind}.inc @ONLY)
     string(APPEND specifics "include \"text_${kind}.inc\"\n")
@@ -51,7 +54,6 @@ find_file(SENNIT_FORTRAN_BINDING ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMP
           ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES} PATH_SUFFIXES include ../include REQUIRED)
 configure_file(${SENNIT_FORTRAN_BINDING} ${generated}/ISO_Fortran_binding.h COPYONLY)
 
-add_library(sennit_fortran SHARED sennit.f90 calls.cpp)
 add_library(Sennit::fortran ALIAS sennit_fortran)
 target_link_libraries(sennit_fortran PRIVATE sennit)
 target_include_directories(sennit_fortran SYSTEM PRIVATE $<$<COMPILE_LANGUAGE:CXX>:${generated}>)

@@ -9,6 +9,7 @@
 | An array that `a = reshape(...)` or `a = matmul(...)` has allocated, if it is used after the call | An unset distance. | It was nearly always refused. It is now taken unless the old contents of that word could be a larger element's size. `a(:)` always works. |
 | A polymorphic scalar that is needed only during the call | The declared type's size. | Open: only that part is moved. A specific procedure for it is ambiguous with the one for `type(*)`. |
 | A component or a vector subscript, given to the program's own procedure, which leaves a receive pending | A copy that is gone when that procedure returns. | Open, and no fix is possible: the descriptor is that of a plain array on the stack or the heap. |
+| A section of an array of `character(len=:)` | The start of the whole array, to the program's own procedures too. | Open, and no fix is possible: the descriptor is that of another valid section. |
 
 A vector subscript that is given straight to a receive fails to compile. Buffers without `asynchronous`, and a checkpoint's variables without `volatile`, gave right results up to `-Ofast -flto`.
 The standard still demands those attributes, and no descriptor shows them.

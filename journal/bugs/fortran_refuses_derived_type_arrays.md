@@ -8,7 +8,7 @@
 
 **Fix.** Each rank of array has a specific procedure, to which gfortran does pass the distance. They are written in C++, which reads the compiler's descriptor itself.
 
-**Failed attempt.** Written in Fortran, those procedures lost the type, size and distance when they passed the array on.
+**Failed attempt.** Written in Fortran, those procedures lost the type, size and distance when they passed the array on. The first version in C++ took any length other than 0 for a text's. But a polymorphic scalar's is unset, and an empty text's is 0.
 
 **Cost.** A caller's array of assumed rank matches none of them, and fails to compile.
 

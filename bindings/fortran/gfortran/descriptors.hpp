@@ -40,15 +40,21 @@ struct Descriptor {
 /// The end of a `class(*)`, which follows a scalar's address or an array's dimensions.
 struct DynamicType {
   const std::size_t* table;  ///< A hash, and then the size of an element or a character.
-  std::size_t length;        ///< Of a text, and otherwise 0.
-
-  std::size_t size() const { return table[1] * (length != 0 ? length : 1); }
+  std::size_t length;        ///< Of a text. Otherwise it may be unset.
 };
 
 struct ScalarOfClass {
   void* first;
   DynamicType type;
 };
+
+// NOLINTNEXTLINE(readability-identifier-naming): gfortran appends the underscore.
+extern "C" std::ptrdiff_t sennit_gfortran_size_of_text_(const ScalarOfClass* scalar);
+
+inline std::size_t size_of(const ScalarOfClass& scalar) {
+  const std::ptrdiff_t of_text = sennit_gfortran_size_of_text_(&scalar);
+  return of_text >= 0 ? of_text : scalar.type.table[1];
+}
 
 struct ArrayOfClass {
   Descriptor descriptor;
@@ -62,9 +68,9 @@ class Standard {
   }
   explicit Standard(const ArrayOfClass* given) {
     const Descriptor& array = given->descriptor;
-    take(array, reinterpret_cast<const DynamicType*>(array.dimensions() + array.rank)->size());
+    take(array, size_of({array.first, *reinterpret_cast<const DynamicType*>(array.dimensions() + array.rank)}));
   }
-  explicit Standard(const ScalarOfClass* given) : Standard(given->first, given->type.size()) {}
+  explicit Standard(const ScalarOfClass* given) : Standard(given->first, size_of(*given)) {}
   Standard(void* first, std::size_t size) { take({first, 0, size, 0, 0, Descriptor::kDerived, 0, size}, size); }
 
   const CFI_cdesc_t* get() const { return is_present_ ? reinterpret_cast<const CFI_cdesc_t*>(room_) : nullptr; }

@@ -15,8 +15,8 @@ static const Scenarios kTable{
       must ./unclear 12
     )sh"},
     {.name = "fortran_hides_what_argument_is",
-     .cases = {"copy", "polymorphic"},
-     .open = "gfortran passes a copy of a component, or a part of a polymorphic scalar, as a plain variable",
+     .cases = {"copy", "polymorphic", "deferred"},
+     .open = "gfortran passes a copy, a part or other elements as a plain variable",
      .script = R"sh(
       . "$here/unclear.sh"
       must ./unclear $1

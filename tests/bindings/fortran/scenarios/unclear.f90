@@ -14,6 +14,7 @@ program unclear
   class(cell), allocatable :: any_cell
   integer, asynchronous :: got(4) = 0
   character(len=16) :: mode
+  character(len=:), allocatable :: texts(:)
 
   call get_command_argument(1, mode)
   call sennit_join(job)
@@ -30,7 +31,14 @@ program unclear
     call sennit_send(job, 0, 1, any_cell, request)
     call sennit_receive(job, 0, 1, got)
     call sennit_wait(request)
+  case ("deferred")
+    texts = [repeat("-", 16), transfer([1, 2, 3, 4], mode)]
+    call post(got)
+    call sennit_send(job, 0, 1, texts(2:2))
+    call sennit_wait(request)
   case default
+    call fill_stack
+    call scalars
     call fill_stack
     call reshaped
   end select
@@ -54,6 +62,20 @@ contains
     integer(8) :: word
     read (mode, *) word
     words = word
+  end subroutine
+
+  ! Neither has room for one more byte.
+  subroutine scalars
+    character(len=2), asynchronous :: word
+    integer :: errors(2), unused
+    any_cell = big()
+    call sennit_receive(job, 0, 1, any_cell, request)
+    call sennit_send(job, 0, 1, repeat("x", 17), error=unused)
+    call sennit_wait(request, error=errors(1))
+    call sennit_receive(job, 0, 1, word(2:1), request)
+    call sennit_send(job, 0, 1, "x", error=unused)
+    call sennit_wait(request, error=errors(2))
+    if (any(errors /= SENNIT_TRUNCATED)) error stop "a scalar was taken for a larger one"
   end subroutine
 
   subroutine reshaped
