@@ -17,7 +17,10 @@ needs each image added exactly once, although its sender may die in the middle, 
 | Keep the whole operand at the target, and apply it when all has come | It takes an image of memory for each sender and a second pass through it, and still needs a record of which shots are in. Not built. |
 | **A tally in the target's memory, which counts the elements that are done** | Chosen. It costs a load and a store for each 16 KiB. Any rank can finish what another began, two at once do no harm, and it lies in the program's own memory, so a checkpoint holds it. |
 
-The price is that a shot whose two computations differ in rounding gets some elements from each.
+The price is that a shot whose two computations differ in rounding gets some elements from each, as the scenario `tally_mixes_computations` shows (K130).
+
+No target with bounded memory can avoid that. When the first sender dies, the rest of its values die with it, so a result from one computation would have to be the second's. The elements that are done would then have to be taken back, and a rounded sum, a minimum or a maximum cannot be.
+So the target would have to keep, for each accumulate under way, all of its values or all that they replaced. That is the table's first row, and its size is the sender's choice. To refuse the second accumulate would leave half of a shot in the image for good.
 
 ## Speed
 

@@ -63,11 +63,11 @@ SENNIT_PROGRAM(counted_refusal) {
   return status != Errc::unknown_peer || counter.errors() != 1 || counter.value() != 0;
 }
 
-// Answers each request with a large message.
+// stream_source FILE: writes its identity there, and answers each request with a large message.
 SENNIT_PROGRAM(stream_source) {
   Node node;
   const std::vector<char> block(256 << 10);
-  std::ofstream("source") << node.endpoint.identity().to_string();
+  std::ofstream(argv[1]) << node.endpoint.identity().to_string();
   while (true) {
     const Completion asked = node.endpoint.async_receive(kAnyPeer, 1, {}).wait();
     const Peer asker = asked.peer == kUnlistedPeer ? node.peers.insert(asked.address) : asked.peer;
@@ -87,4 +87,14 @@ SENNIT_PROGRAM(stream_sink) {
     node.queue.next().value().check();
     if (write(STDOUT_FILENO, ".", 1) != 1) return 1;
   }
+}
+
+// bystander SOURCE: fails unless a large message comes within 5 s.
+SENNIT_PROGRAM(bystander) {
+  Node node;
+  const Peer source = node.peers.insert(Identity::parse(argv[1]).value());
+  std::vector<char> block(256 << 10);
+  Request answer = node.endpoint.async_receive(source, 2, block);
+  node.endpoint.inject(source, 1, {}).check();
+  flush_and_exit(!answer.wait(5s).status.ok());
 }

@@ -2,27 +2,30 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "readers_fill_owners_memory", .seconds = 20, .cores = sennit::test::kOwnCores, .script = R"sh(
+    {.name = "readers_fill_owners_memory", .seconds = 60, .cores = sennit::test::kOwnCores, .script = R"sh(
       lab 2 clean
       netlab on 0 region_owner >grown &
       control within 30 test -s owner
-      must netlab on 1 timeout 300 region_readers "$(<owner)" 200
+      must netlab on 1 timeout 300 region_readers "$(<owner)" 800
       touch end
       wait $!
       holds "$(<grown)" '<=' 64
     )sh"},
 
     {.name = "short_outage_stops_whole_machine", .seconds = 40, .cores = sennit::test::kOwnCores, .script = R"sh(
-      lab 2 shallow
-      netlab on 0 stream_source &
-      control within 30 test -s source
+      lab 3 shallow
+      netlab on 0 stream_source source &
+      netlab on 2 stream_source untouched &
+      control within 30 test -s source -a -s untouched
       : >dots
       netlab on 1 bash -c 'for i in {1..64}; do stream_sink "$(<source)" >>dots & done; wait' &
       has_dots() { (($(stat -c %s dots) >= $1)); }
       for cut in 1 2 3 4; do
         must within 60 has_dots $(($(stat -c %s dots) + 4000))
         netlab cut 0; sleep 1; netlab heal
+        (sleep 1; netlab on 1 bystander "$(<untouched)") &
         for second in 1 2 3; do sleep 1; must within 5 has_dots $(($(stat -c %s dots) + 1)); done
+        must wait $!
       done
     )sh"},
 
