@@ -9,4 +9,7 @@ A rank that has itself just rejoined knew none of the replaced lives either. And
 
 **Tests.** `RegistryTest.EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToABound`, and the scenario `unannounced_life_still_writes`.
 
-**Cost.** 8 bytes for each restart in those answers. The server keeps the latest 1,024 and one more for each rank, so a rank that lets more restarts than that pass between two calls of `refresh` misses the oldest lives that it never knew.
+**After over 1,024 restarts (K128)** the oldest lives were missed, since the server kept only as many as fit an answer. It now keeps all, and `refresh` asks for as many pages as it lacks. The scenario's case `1030` fails without that.
+The address table of a restarted rank still has only the latest page, and its first `refresh` fetches the others.
+
+**Cost.** 48 bytes at the server for each restart, and a round trip for each 1,024 that a rank has missed.

@@ -185,10 +185,11 @@ struct Job::State : JobState {
   std::shared_ptr<const collectives::Layout> layout;  ///< That of all ranks, as of the latest world.
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
-  Time detour_wanted_until{};               ///< A thread has found `detour_port` in use, and will try again by then.
-  std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
-  std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
-  recovery::RefreshLoop refresh_loop;       ///< Guarded by `refreshing`.
+  Time detour_wanted_until{};                 ///< A thread has found `detour_port` in use, and will try again by then.
+  std::mutex refreshing;                      ///< It is never held during `on_wait`, which may refresh too.
+  std::atomic<std::uint32_t> restarts = 0;    ///< The epoch of the latest world.
+  std::atomic<bool> lacks_old_lives = false;  ///< Whether the address table had no room for all that were replaced.
+  recovery::RefreshLoop refresh_loop;         ///< Guarded by `refreshing`.
   std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
   std::vector<Group> alarms;
   std::set<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
@@ -311,6 +312,7 @@ void Job::State::keep_lone_ledger() {
 
 void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
+  lacks_old_lives = address_table.replaced.size() == most_replaced(size);
   recoveries = address_table.recoveries;
   if (recoveries != 0) endpoint = endpoint.successor(peers, queue, recoveries);
   for (const RankAddress& member : address_table.rank_addresses)
@@ -356,6 +358,10 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     lock.unlock();
     const std::vector<Member> recovering(ready ? 1 : 0, self());
     Rejoined answer = ask_through(own, {address_table.job, size, since, recovering}, on_wait);
+    const auto page = static_cast<std::uint32_t>(most_replaced(size));
+    for (std::uint32_t from = lacks_old_lives ? 0 : since + page; from < answer.epoch; from += page)
+      note_replaced(ask_through(own, {address_table.job, size, from, {}}, on_wait).replaced);
+    lacks_old_lives = false;
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
     if (restarts == since) return answer;

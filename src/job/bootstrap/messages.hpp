@@ -121,11 +121,10 @@ struct Rejoined {
   std::uint32_t epoch = 0;
   std::vector<Member> members;
   JobId job = 0;
-  std::vector<std::uint64_t>
-      replaced{};                ///< As in `AddressTable`. A rank may have had lives that no `refresh` has named.
-  MachineAdapters adapters{};    ///< Those of the members' machines, in the answer to `refresh`.
-  std::uint64_t question = 0;    ///< That of the request, likewise.
-  std::uint32_t recoveries = 0;  ///< As in `AddressTable`.
+  std::vector<std::uint64_t> replaced{};  ///< As in `AddressTable`, but the first since the question's epoch.
+  MachineAdapters adapters{};             ///< Those of the members' machines, in the answer to `refresh`.
+  std::uint64_t question = 0;             ///< That of the request, likewise.
+  std::uint32_t recoveries = 0;           ///< As in `AddressTable`.
 
   bool operator==(const Rejoined&) const = default;
 };

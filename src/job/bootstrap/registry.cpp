@@ -160,7 +160,7 @@ Answer Registry::answer_refresh(const Request& request) {
     rejoined.members.push_back(member);
     list_adapters(member.rank, rejoined.adapters);
   }
-  if (!rejoined.members.empty()) rejoined.replaced = replaced_;
+  rejoined.replaced = replaced_from(replaced_.upper_bound(request.epoch));
   return rejoined;
 }
 
@@ -254,7 +254,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
     }
     keep_adapters(member.rank, request);
     const std::uint64_t earlier = std::exchange(rank_addresses_[member.rank], member.rank_address).incarnation;
-    if (earlier != member.rank_address.incarnation) note_replaced(earlier);
+    if (earlier != member.rank_address.incarnation) replaced_.emplace(epoch_ + 1, earlier);
     rejoined_in = ++epoch_;
     recovering_.erase(member.rank);
     failed_.erase(member.rank);
@@ -264,7 +264,8 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
 }
 
 AddressTable Registry::table(bool pass_on) const {
-  AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_, {}, recoveries_};
+  const auto latest = std::prev(replaced_.end(), static_cast<int>(std::min(replaced_.size(), most_replaced(size()))));
+  AddressTable table{epoch_, pass_on, rank_addresses_, job_, replaced_from(latest), {}, recoveries_};
   table.rank_addresses.resize(founders());
   for (const auto& entry : adapters_) list_adapters(entry.first, table.adapters);
   return table;
@@ -287,9 +288,10 @@ void Registry::keep_adapters(Rank rank, const Request& request) {
   }
 }
 
-void Registry::note_replaced(std::uint64_t incarnation) {
-  if (replaced_.size() == most_replaced(size())) replaced_.erase(replaced_.begin());
-  replaced_.push_back(incarnation);
+std::vector<std::uint64_t> Registry::replaced_from(Replaced::const_iterator each) const {
+  std::vector<std::uint64_t> page;
+  for (; each != replaced_.end() && page.size() < most_replaced(size()); ++each) page.push_back(each->second);
+  return page;
 }
 
 void Registry::forget_arrivals() {

@@ -76,7 +76,9 @@ class Registry {
                                       std::vector<Reply>& replies);
   std::optional<Notice::Reason> answer_late(const Request& request, const Member& member, Time now,
                                             std::vector<Reply>& replies);
-  void note_replaced(std::uint64_t incarnation);
+  using Replaced = std::map<std::uint32_t, std::uint64_t>;
+  /// As many as fit an answer.
+  std::vector<std::uint64_t> replaced_from(Replaced::const_iterator each) const;
   void forget_arrivals();
 
   const JobName name_;
@@ -93,9 +95,9 @@ class Registry {
   Rejoins at_recovery_;             ///< As they were when the last recovery was counted.
   /// For each rank that has restarted, the epoch that began when it last rejoined.
   std::map<Rank, std::uint32_t> rejoined_in_;
-  std::vector<std::uint64_t> replaced_;  ///< See `AddressTable::replaced`.
-  std::map<Rank, Time> ended_;           ///< When each rank was reported that will not be restarted.
-  std::set<Rank> failed_;                ///< The ranks that only another launcher can still restart.
+  Replaced replaced_;           ///< The incarnation that each epoch has replaced, if any.
+  std::map<Rank, Time> ended_;  ///< When each rank was reported that will not be restarted.
+  std::set<Rank> failed_;       ///< The ranks that only another launcher can still restart.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
   /// For each rank, the latest inquiry that had no answer. It gets one with the next announcement.

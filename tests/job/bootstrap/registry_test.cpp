@@ -142,8 +142,12 @@ TEST_F(RegistryTest, EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToA
   for (std::uint32_t epoch = 0; epoch < most_replaced(kSize) + 2; ++epoch) {
     const Answer answer = registry.handle({rejoin, epoch, {life}, job, kName}).at(0).answer;
     ASSERT_EQ(std::get<AddressTable>(answer).replaced, replaced);
-    const Answer refreshed = ask(refresh, 0).at(0).answer;
+    const Answer refreshed =
+        registry.handle({refresh, epoch + 1 - std::uint32_t(replaced.size()), {}, job, kName}).at(0).answer;
     ASSERT_EQ(std::get<Rejoined>(refreshed).replaced, replaced);
+    const auto oldest = std::get<Rejoined>(ask(refresh, 0).at(0).answer).replaced;
+    ASSERT_EQ(oldest.size(), replaced.size());
+    ASSERT_EQ(oldest.front(), rank_addresses[3].incarnation);
     for (const Answer& each : {answer, refreshed}) {
       ASSERT_LE(encode(each).size(), max_answer_bytes(kSize));
       ASSERT_EQ(decode_answer(encode(each)), each);

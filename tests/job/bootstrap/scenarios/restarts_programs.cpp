@@ -74,7 +74,7 @@ SENNIT_PROGRAM(two_lives) try {
 }  // namespace two_lives
 
 // A job of two, whose rank 1 has three lives. Rank 0 never hears of the second, which is still running at the end.
-// The argument is root, first, second or third.
+// The argument is root, first, second or third. A number after it says how many more lives come before the third.
 namespace three_lives {
 static int root() {
   Job job = join_by_hand(0, 2);
@@ -109,7 +109,7 @@ static int worker(const std::string& life) {
 }
 
 SENNIT_PROGRAM(three_lives) try {
-  alarm(80);
+  alarm(80 + (argv[2] ? std::stoi(argv[2]) / 4 : 0));
   const std::string role = argv[1];
   return role == "root" ? root() : worker(role);
 } catch (const std::exception& error) {

@@ -19,14 +19,15 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Rank 1's second life is cut off and replaced by a third before rank 0 has called refresh(). Then the cut heals.
-    {.name = "unannounced_life_still_writes", .seconds = 20, .script = R"sh(
+    {.name = "unannounced_life_still_writes", .cases = {"0", "1030"}, .seconds = 20, .script = R"sh(
       lab 3
-      netlab on 0 three_lives root & root=$!
+      netlab on 0 three_lives root $1 & root=$!
       netlab on 1 three_lives first
-      netlab on 2 three_lives second &
+      netlab on 2 three_lives second $1 &
       control within 40 test -e second
       sleep 0.5
       netlab cut 2
+      netlab on 1 bash -c "for ((i = 0; i < $1; i++)); do three_lives first; done" 2>/dev/null
       netlab on 1 three_lives third &
       control within 40 test -e refreshed
       netlab heal
