@@ -223,6 +223,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [resume_drops_added_state](resume_drops_added_state.md) | fixed | What a later job added to `State` was never committed |
 | [old_folder_repeats_batches](old_folder_repeats_batches.md) | fixed | An earlier folder without a step repeated batches |
 | [old_epoch_folder_does_not_resume](old_epoch_folder_does_not_resume.md) | fixed | An earlier folder at an epoch's end did not resume |
+| [survive_never_reduces_new_parameters](survive_never_reduces_new_parameters.md) | fixed | After a failure, a new head was never reduced |
+| [survive_forgets_wrapper_settings](survive_forgets_wrapper_settings.md) | fixed | After a failure, a wrapper lacked what the loop had set |
+| [survive_setup_reads_stale_shared_value](survive_setup_reads_stale_shared_value.md) | fixed | Before the loop, a value that a model shared was stale |
 | [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |

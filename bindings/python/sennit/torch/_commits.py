@@ -165,14 +165,13 @@ class Commits(Keeper):
             )
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
+        self._wrappers.begin_loop()
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
             self._hooks.put_back(resumed.get("hooks"))
             self._wrappers.offer_buckets()
-            if self._wrappers.wrap_as(records := self._load(resumed)):
-                records = self._load(resumed)
-            self._wrappers.resume(records)
+            self._wrappers.resume(self._load(resumed))
             self.plan = resumed.get("plan", b"")
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()

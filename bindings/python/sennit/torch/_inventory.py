@@ -52,7 +52,10 @@ class Inventory:
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
         trained = self._walk(None, [each.value for each in found if _is_trained(each.value)])
-        self._untrained = self._paths.keys() - {id(each.value) for each in trained}
+        shared = (each for each in self._walk(None, skips=_is_trained) if not each.is_lent)
+        self._untrained = self._paths.keys() - {id(each.value) for each in trained} | {
+            id(each.value) for each in shared
+        }
         for each in found:
             self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
 
@@ -130,7 +133,7 @@ class Inventory:
         self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False, only_trained: bool = False
     ) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
-        `only_trained` leaves the originals alone that lie in no model, optimizer or scheduler."""
+        `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
         objects = [object() if (own := self._original_at(path)) is None else own for path in paths]
@@ -221,7 +224,9 @@ class Inventory:
             return False
         return self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
 
-    def _walk(self, extra: Any, only: list[Any] | None = None) -> list[_Found]:
+    def _walk(
+        self, extra: Any, only: list[Any] | None = None, skips: Callable[[Any], bool] | None = None
+    ) -> list[_Found]:
         found: dict[int, _Found] = {}
         roots = (
             [(extra, "wrappers"), (self.beside, "generators"), (self.root, "state")] if only is None else [(only, "")]
@@ -232,7 +237,7 @@ class Inventory:
         while queue := unread or listed or keyed:
             value, path, is_held, is_lent = queue.pop()
             try:
-                if id(value) in found or (kind := self._kind_of(value)) is None:
+                if id(value) in found or (skips and skips(value)) or (kind := self._kind_of(value)) is None:
                     continue
                 contents = self._read(kind, value)
             except kinds.Refusal as reason:

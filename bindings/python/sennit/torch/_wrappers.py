@@ -26,12 +26,20 @@ class Record(NamedTuple):
     will_broadcast: bool  # Whether its next `forward` broadcasts the buffers.
     unreduced: tuple[int, ...]  # The numbers of the parameters that have had a gradient since the last reduction.
     apart: tuple[int, ...]  # Those whose gradients lie outside the buckets, and so are averaged with other last bits.
-    reduced: tuple[int, ...]  # Those that learned when it was made. Records before format 4 end without this.
+    # Older records lack the rest.
+    reduced: tuple[int, ...] | None = None  # Those that learned when it was made.
+    options: dict[str, Any] | None = None  # The numbers and flags that it was made with, if a round has chosen them.
+    switches: dict[str, bool] | None = None  # Its attributes that programs set.
 
 
 class _Making(NamedTuple):
     learners: list[torch.Tensor]  # The parameters that the wrapper reduces.
-    calls: list[Callable[[Any], None]]  # Those that have set it up.
+    options: dict[str, Any]
+    construct: Callable[[Any, dict[str, Any]], None]  # Sets it up again, with these options.
+    hooks: list[tuple[Any, Any]]  # For communication, each after its state.
+
+    def hook_names(self) -> list[str]:
+        return [hook.__qualname__ for _, hook in self.hooks]
 
     def reduced_of(self, wrapper: Any) -> tuple[int, ...]:
         learners = set(map(id, self.learners))
@@ -55,6 +63,8 @@ class Wrappers:
         self._latest: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
         self._unreduced: dict[int, set[int]] = {}  # As in `Record`, for each of the latest wrappers.
         self._makings: weakref.WeakKeyDictionary[Any, _Making] = weakref.WeakKeyDictionary()  # By the wrapper.
+        # Those from before the loop, by the model.
+        self._firsts: weakref.WeakKeyDictionary[Any, tuple[list[str], Any]] = weakref.WeakKeyDictionary()
         self.awaits_commit = False  # Whether the loop is yet to go back to one.
         self._places: list[tuple[Any, Any]] = []  # Until then, parameters with their views of the buckets.
         self._awaited: dict[int, Record] = {}  # The committed wrappers that this call has yet to make again.
@@ -79,7 +89,11 @@ class Wrappers:
                 each.grad = None
             self.reducers.add(wrapper.reducer)
             learners = [each for each in wrapper.parameters() if each.requires_grad]
-            self._makings[wrapper] = _Making(learners, [lambda new: construct(new, module, *arguments, **keywords)])
+            options = {name: each for name, each in keywords.items() if type(each) in (bool, int, float)}
+            others = {name: each for name, each in keywords.items() if name not in options}
+            self._makings[wrapper] = _Making(
+                learners, options, lambda new, options: construct(new, module, *arguments, **others | options), []
+            )
             key = id(next(module.parameters()))
             if key in self._awaited:
                 # If `train` has just changed one rank's parameters, it counts on the broadcast.
@@ -94,7 +108,7 @@ class Wrappers:
 
         def register_hook(wrapper: Any, state: Any, hook: Any) -> None:
             register(wrapper, state, hook)
-            self._makings[wrapper].calls.append(lambda new: register_hook(new, state, hook))
+            self._makings[wrapper].hooks.append((state, hook))
             # The buckets get their final layout now, from the order of the parameters and not that of a `backward`.
             if not wrapper.reducer._rebuild_buckets():
                 wrapper.reducer._push_all_rebuilt_params()
@@ -104,8 +118,18 @@ class Wrappers:
                 yield
 
     def records(self) -> tuple[Record, ...]:
-        latest = (_record_of(each, self._unreduced[key], self._makings[each]) for key, each in self._latest.items())
-        return *self._awaited.values(), *latest
+        records = list(self._awaited.values())
+        for key, each in self._latest.items():
+            making = self._makings[each]
+            hooks, options = self._firsts.get(each.module, (making.hook_names(), None))
+            if hooks != making.hook_names():
+                raise TypeError(
+                    "a communication hook cannot be committed: a round of the loop has registered or dropped it. "
+                    "Register it before the loop, and let it ask `State` whether to act"
+                )
+            record = _record_of(each, self._unreduced[key], making)
+            records.append(record._replace(options=None) if options == making.options else record)
+        return tuple(records)
 
     def offer_buckets(self) -> None:
         """The gradients that are loaded next go there."""
@@ -114,26 +138,39 @@ class Wrappers:
                 parameter.grad = place
         self._places, self.awaits_commit = [], False
 
-    def wrap_as(self, records: tuple[Record, ...]) -> bool:
-        """Sets up again each wrapper whose place the loop had given to one that reduces other parameters. Returns
-        whether there was one, whose model must then be restored again."""
-        has_wrapped = False
-        for record in records:
-            wrapper = self._latest.get(id(record.parameters[0]))
-            if wrapper is None or len(record) < len(Record._fields):
-                continue
-            if (making := self._makings[wrapper]).reduced_of(wrapper) != record.reduced:
-                for number, parameter in enumerate(record.parameters):
-                    parameter.requires_grad = number in record.reduced
-                wrapper.reducer = wrapper.logger = None
-                for call in making.calls:
-                    call(wrapper)
-                has_wrapped = True
-        return has_wrapped
+    def begin_loop(self) -> None:
+        for each in self._latest.values():
+            self._firsts[each.module] = self._makings[each].hook_names(), self._makings[each].options
+
+    def _wrap_as(self, wrapper: Any, record: Record) -> None:
+        """Sets it up again if the loop had given its place to one with other parameters or options."""
+        making = self._makings[wrapper]
+        reduced, options = making.reduced_of(wrapper), making.options
+        wanted = (
+            reduced if record.reduced is None else record.reduced,
+            options if record.options is None else record.options,
+        )
+        if wanted == (reduced, options):
+            return
+        kept = [(each, each.requires_grad, each.detach().clone()) for each in record.parameters + record.buffers]
+        for number, parameter in enumerate(record.parameters):
+            parameter.requires_grad = number in wanted[0]
+        wrapper.reducer = wrapper.logger = None
+        making.construct(wrapper, wanted[1])
+        for state, hook in making.hooks:
+            wrapper.register_comm_hook(state, hook)
+        for tensor, learns, values in kept:
+            tensor.requires_grad_(learns).data.copy_(values)
 
     def resume(self, records: tuple[Record, ...]) -> None:
-        for record in records:
-            self._awaited[id(record.parameters[0])] = record
+        for key, wrapper in list(self._latest.items()):  # The commit may have given its model other parameters.
+            del self._latest[key]
+            self._latest[new := id(next(wrapper.parameters()))] = wrapper
+            self._unreduced[new] = self._unreduced.pop(key)
+        for key, record in {id(each.parameters[0]): Record(*each) for each in records}.items():
+            if key in self._latest:
+                self._wrap_as(self._latest[key], record)
+            self._awaited[key] = record
             self._committed.update(
                 (id(each), each.detach().clone()) for each in record.parameters + record.buffers if not each.is_sparse
             )
@@ -150,7 +187,7 @@ class Wrappers:
                 continue
             for tensor in record.parameters + record.buffers:
                 self._committed.pop(id(tensor), None)
-            wrapper.require_forward_param_sync = record.will_broadcast
+            vars(wrapper).update(record.switches or {}, require_forward_param_sync=record.will_broadcast)
             for number, parameter in enumerate(wrapper.parameters()):
                 if number in record.apart and parameter.grad is not None and parameter.grad._is_view():
                     parameter.grad = parameter.grad.clone()
@@ -165,7 +202,9 @@ def _record_of(wrapper: Any, unreduced: set[int], making: _Making) -> Record:
     may_be_views = enumerate(parameters if wrapper.gradient_as_bucket_view else ())
     apart = tuple(number for number, each in may_be_views if each.grad is not None and not each.grad._is_view())
     will_broadcast, reduced = wrapper.require_forward_param_sync, making.reduced_of(wrapper)
-    return Record(parameters, tuple(wrapper.buffers()), will_broadcast, tuple(unreduced), apart, reduced)
+    switches = {name: getattr(wrapper, name) for name in ("training", "require_backward_grad_sync")}
+    buffers = tuple(wrapper.buffers())
+    return Record(parameters, buffers, will_broadcast, tuple(unreduced), apart, reduced, making.options, switches)
 
 
 def _track_unreduced(wrapper: Any) -> set[int]:

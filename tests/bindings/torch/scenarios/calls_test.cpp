@@ -150,10 +150,7 @@ static const Scenarios kTable{
       holds "$took" '<' 10.5  # The receive looks at its watches twice a second.
     )sh"},
 
-    {.name = "torch_all_to_all_ignores_shapes",
-     .versions = {kLatestTorch},  // The gloo of 1.13 has no `all_to_all`.
-     .seconds = 10,
-     .script = R"sh(
+    {.name = "torch_all_to_all_ignores_shapes", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 100 2 other_shapes.py $1; has 2 '^rank . has'; grep '^rank . has' $log | sort >$1; }
       control trial gloo

@@ -72,6 +72,49 @@ def wrapping_again() -> None:
     run(train)
 
 
+def renewing() -> None:
+    model[1] = nn.Sequential(nn.BatchNorm1d(8, affine=False), nn.Dropout(0.2))
+
+    def train(state: State) -> None:
+        ddp = DistributedDataParallel(state.model, find_unused_parameters=True)
+        for step in state.steps(16):
+            strike(state)
+            if not (ddp if has("switches") else state.model).training:
+                ddp.train()
+            if step == 3:
+                if has("head"):
+                    state.model[2] = nn.Linear(8, 8)
+                if has("model"):
+                    state.model = copy.deepcopy(model)
+                state.optimizer = torch.optim.Adam(state.model.parameters(), lr=0.01)
+                ddp = DistributedDataParallel(
+                    state.model, find_unused_parameters=True, **({"broadcast_buffers": False} if has("options") else {})
+                )
+                ddp.require_backward_grad_sync = not has("switches")
+                if has("hook"):
+                    ddp.register_comm_hook(None, fp16_compress_hook)
+            learn(ddp, torch.randn(6, 8), state.optimizer)
+            if step % 7 == 6:
+                ddp.eval()
+
+    run(train)
+
+
+def configuring() -> None:
+    progress = {"size": 4}
+    model.config = progress if has("shared") else None
+
+    def train(state: State) -> None:
+        ddp, size = DistributedDataParallel(model), progress["size"]
+        for step in state.steps(16):
+            strike(state)
+            if step == 3:
+                size = progress["size"] = 8
+            learn(ddp, torch.randn(size, 8))
+
+    run(train, progress=progress)
+
+
 def gan() -> None:
     critic = nn.Linear(8, 8)
 

@@ -23,6 +23,13 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
 
 const Scenarios kTable{
     exact("survive_wraps_model_as_frozen_at_commit", "thawing", {"thawing+late", "gan", "wrapping_again"}),
+    exact("survive_never_reduces_new_parameters", "renewing", {"renewing+head", "renewing+model"}),
+    exact("survive_forgets_wrapper_settings", "renewing", {"renewing+switches", "renewing+options"}),
+    exact("survive_setup_reads_stale_shared_value", "configuring", {"configuring+shared"}),
+    {.name = "a_late_communication_hook_is_refused", .script = R"sh(
+      ! logged job 90 -n 1 -- $python $here/dependent.py renewing+hook "$(mktemp -d)" || fail "it ran"
+      has + 'TypeError: a communication hook cannot be committed: a round'
+    )sh"},
     exact("survive_setup_reads_trained_state", "constants", {"constants+rate", "constants+reference"}),
     exact("batches_reorder_amid_epoch", "ordering", {"ordering+hardest", "ordering+growing"}),
     exact("batches_workers_see_newer_data_set", "augmenting", {"augmenting+workers"}),

@@ -23,15 +23,15 @@ Scenario exact(const char* name, const char* loop, const std::vector<std::string
                                 loop, ways.front(), fmt::join(ways.begin() + 1, ways.end(), " "))};
 }
 
-/// Each of these folders of an earlier release must lead to the weights of a run in one piece.
+/// Each of these folders of an earlier release must lead to the weights of a run in one piece, in so many rounds.
 Scenario older_epochs(const char* name, const std::vector<std::string>& folders) {
   return {.name = name, .cases = folders, .seconds = 10, .cores = 2, .script = R"sh(
     cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/* .
     weights() { OMP_NUM_THREADS=1 must logged job 100 -n 2 -- $python $here/upgraded.py $1 3; has 2 '^weights'; grep '^weights' $log; }
-    resumes() { weights $1 >found; must diff expected found; }
+    resumes() { weights $1 >found; has $((2 * $2)) '^round'; must diff expected found; }
     control weights fresh >expected
-    control resumes amid
-    resumes $1
+    control resumes amid 6
+    resumes $1 $2
   )sh"};
 }
 
@@ -146,8 +146,8 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-function old
       resume old
     )sh"},
-    older_epochs("old_epoch_folder_does_not_resume", {"finished", "last-batch", "between"}),
-    older_epochs("old_folder_repeats_batches", {"uncounted"}),
+    older_epochs("old_epoch_folder_does_not_resume", {"finished 5", "last-batch 9", "between 4"}),
+    older_epochs("old_folder_repeats_batches", {"uncounted 6"}),
     // The first kill comes before the later job has committed.
     {.name = "resume_drops_added_state",
      .cases = {"older 6", "own 4", "own 10"},
@@ -159,6 +159,7 @@ const Scenarios kTable{
       if [[ $1 == own ]]; then control train calm 1; else cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid calm; fi
       cp -r calm killed && cp -r calm nested
       control weights calm 3 average >expected
+      control has $([[ $1 == own ]] && echo 16 || echo 12) '^round'
       weights killed 3 average $2 >found
       has 1 'restarting it'
       must diff expected found

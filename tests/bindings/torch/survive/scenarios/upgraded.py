@@ -24,6 +24,7 @@ schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)
 def train(state: State) -> None:
     ddp = nn.parallel.DistributedDataParallel(model)
     for batch in state.batches(dataset, 32, epochs=int(epochs)):
+        os.write(1, b"round\n")
         inputs, labels = batch.data
         nn.functional.mse_loss(ddp(inputs), labels).backward()
         optimizer.step()

@@ -1,0 +1,9 @@
+# Before the loop, a value that a model shared was stale
+
+**Found by** a model that tested the fixes of `survive`. A dictionary of `State` was also a model's configuration. After one kill, `train` read its first contents beside the commit's step, with no error.
+
+**Cause.** Since 3f870c71, all that a model, optimizer or scheduler reaches was [taken back to the beginning](../before-the-loop.md).
+
+**Fix.** What the state also has outside those stays the commit's.
+
+**Test.** The scenario of this name.
