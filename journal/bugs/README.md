@@ -226,6 +226,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_never_reduces_new_parameters](survive_never_reduces_new_parameters.md) | fixed | After a failure, a new head was never reduced |
 | [survive_forgets_wrapper_settings](survive_forgets_wrapper_settings.md) | fixed | After a failure, a wrapper lacked what the loop had set |
 | [survive_setup_reads_stale_shared_value](survive_setup_reads_stale_shared_value.md) | fixed | Before the loop, a value that a model shared was stale |
+| [shrinking_cannot_copy_pickled_object](shrinking_cannot_copy_pickled_object.md) | open | A job that shrinks dies of an object that cannot be copied |
 | [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |

@@ -222,6 +222,24 @@ def normalizing() -> None:
     run(train, {"allow_pickle": True}, normalizer=normalizer)
 
 
+class Meters:
+    def __init__(self) -> None:
+        self.meters = {"loss": 0.0}
+
+    def __getattr__(self, name: str) -> float:
+        if name not in self.meters:
+            raise AttributeError(name)
+        return self.meters[name]
+
+
+def shrinking() -> None:
+    def train(state: State) -> None:
+        for _ in state.steps(16):
+            strike(state)
+
+    run(train, {"allow_pickle": True, "wait_for_replacements": 0}, kept=Meters() if has("meters") else Normalizer())
+
+
 def validating() -> None:
     def validate(state: State) -> None:
         strike(state)
