@@ -114,10 +114,10 @@ static const sennit::test::Scenarios kTable{
      .open = "Amid heavy loss, a waiter that was paused gives a paused peer up too early",
      .script = "logged sennit sim faults --seed 1871000071"},
     {.name = "starved_gather_fails_on_some_seeds",
-     .open = "A gather to a root that takes 6 ms to send a packet fails in one of eight runs",
+     .open = "A gather to a root that takes 6 ms to send a packet fails in about one of 45 runs",
      .script = kFigure + R"sh(
       nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000 \
-        --network-seed 34
+        --network-seed 2
     )sh"},
 
     // Simulated: a process is paused or dead, and others that had pinged it must keep their leases.
