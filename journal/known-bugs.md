@@ -1,7 +1,7 @@
 # What became of the bugs that were known at c69290e7
 
 A model listed 145 bugs, doubts and eased tests by reading that version's documents, journal and tests. Another compared each with today's tests and code. The classes are model-labelled.
-34 are fixed, 95 are open, 8 cannot be fixed, and 8 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
+34 are fixed, 93 are open, 10 cannot be fixed, and 8 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
 
 After "Fixed" comes the test that holds the fix. After "Open" comes the scenario that is expected to fail, or "none". What is open or impossible is among [the known issues](../README.md#known-issues).
 [The index of bugs](bugs/README.md) has those that were found later.
@@ -30,10 +30,10 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K12 | Peers reach the stack of a `main` that has returned. | **Open:** `exit_serves_lent_memory`. |
 | K13 | Successive jobs of one name share ranks. | **Open:** `jobs_of_one_name_share_ranks`. |
 | K14 | Jobs with one key and a fixed port address each other. | Fixed: `dead_ranks_sends_reach_another_job`, `fixed_port_reaches_next_job`. |
-| K15 | A write under a chosen key lands in the successor. | **Open:** `chosen_key_reaches_successor_at_bare_address`. |
+| K15 | A write under a chosen key lands in the successor. | **Open:** `chosen_key_reaches_unmet_successor`. For a bare address, [no fix is possible](bugs/chosen_key_reaches_unmet_successor.md). |
 | K16 | A dead life's packets arrive until its death is known. | [Shown to be impossible](bugs/old_lifes_message_arrives_after_restart.md): `old_lifes_message_arrives_after_restart`. |
-| K17 | An old life that was never met passes for a newcomer. | **Open:** `unmet_old_life_gets_back_in`. |
-| K18 | A packet that is late by a multiple of 78 hours passes for new. | **Open:** none. |
+| K17 | An old life that was never met passes for a newcomer. | Fixed: `unmet_old_life_gets_back_in`. |
+| K18 | An old packet passes for new after 78 hours, or if all clocks stood still. | [Shown to be impossible](bugs/suspended_machine_takes_old_packets.md). That is for stopped clocks, and has no expected failure. [The 78 hours are fixed](bugs/old_life_packet_applied.md). |
 | K19 | A restarted rank gets another's old port, and its messages. | Fixed: `restarts_swap_ports_in_range`. |
 | K20 | Open MPI 4's `osc rdma` puts into the wrong window. | Fixed: `open_mpi_4_osc_rdma_puts_reach_wrong_rank`. It is refused there. |
 | K21 | Collectives in Python and torch ignore shapes. | Fixed: `python_sum_ignores_shapes`. |
@@ -41,9 +41,9 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K23 | The message of a closed Python receive comes after a later one. | [Shown to be impossible](bugs/python_closed_receive_reorders_messages.md): `python_closed_receive_reorders_messages`. |
 | K126 | A repeated `--begin` starts a second job of one name. | **Open:** `begin_starts_second_job_behind_cut`. Without a cut it is fixed: `begin_starts_second_job`. |
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
-| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** none. |
+| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** `restarted_keeps_earlier_holders_message`. They remain only if nobody answers at that address, and until a restarted rank's first `refresh`. |
 | K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
-| K130 | An accumulate that a second computation finishes mixes two roundings. | **Open:** `finished_accumulate_mixes_roundings`. |
+| K130 | An accumulate that a second computation finishes mixes two roundings. | [Shown to be impossible](accumulate.md#exactly-once): `tally_mixes_computations`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |
 
 ## Security
@@ -116,8 +116,8 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K64 | Open MPI's launcher ends a ULFM job when it loses a daemon. | **Open:** `lost_daemon_ends_ulfm_job`. |
 | K65 | Waiting for thousands of dead peers starves live ones. | **Open:** `dead_peers_starve_on_busy_core`. |
 | K66 | Thousands of strangers overload a slow root. | **Open:** `strangers_overload_slow_root`. |
-| K67 | A gather to a root that takes 6 ms for a packet fails on some seeds. | **Open:** `starved_gather_fails_on_some_seeds`. |
-| K68 | An all-to-all at 550 µs a packet fails on some seeds. | **Open:** none. |
+| K67 | A gather to a root that takes 6 ms for a packet fails on some seeds. | **Open:** `starved_gather_fails_on_some_seeds`. About one seed in 45 fails now, against one in eight. |
+| K68 | An all-to-all at 550 µs a packet fails on some seeds. | **Open:** none. None of 48 seeds fails now, but no fix was aimed at it. |
 | K69 | Strangers on irregular rails cannot meet while a first adapter is dead. | **Open:** `first_adapter_dead_on_irregular_rails`. |
 | K70 | An operation that runs out takes newer ones with it. | **Open:** `expired_wait_fails_new_peer`. |
 | K71 | A cut, 30% loss and a pause together fail a session. | **Open:** `heavy_loss_gives_up_live_peers`. |
@@ -152,7 +152,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K91 | GPUs, network file systems, reboots and Kubernetes are untried. | **Open:** none. It is untried, for lack of the hardware. |
 | K92 | Short Python polls miss a held message, and a forgotten poll blocks other threads. | **Open:** `python_forgotten_poll_blocks_threads`. The first is fixed: `python_timed_receive_misses_held_message`. |
 | K93 | A rank that misses over 1,024 failures of groups loses its sound ones. | **Open:** `missed_notices_fail_sound_groups`. |
-| K94 | `sennit top` names a machine that holds nobody up. | Fixed: `top_blames_unneeded_rank`. [Busy cores](top.md#rings) were tried again only on emulated hosts. |
+| K94 | `sennit top` names a machine that holds nobody up. | **Open:** none. That is fixed for machines that nobody waits for: `top_blames_unneeded_rank`. On loaded cores it has missed the slow one in ten views, and named another in one. |
 | K144 | An early notice of a group's failure fails its earlier calls. | Fixed: `early_notice_fails_earlier_calls`. |
 
 ## Tests

@@ -92,4 +92,13 @@ static const sennit::test::Scenarios kTable{
       control trial met
       trial unmet
     )sh"},
+
+    {.name = "python_forgotten_poll_blocks_threads",
+     .seconds = 10,
+     .open = "the later receive raises TimedOut",
+     .script = R"sh(
+      trial() { control logged py 60 forgotten_poll.py $1; has 0 WRONG; }
+      control trial untouched
+      trial polled
+    )sh"},
 };

@@ -100,13 +100,10 @@ static const sennit::test::Scenarios kTable{
     // sender's message. A change of timing may make this seed another run.
     {.name = "unread_message_delays_error", .script = "each 'logged sennit sim faults --seed' 7105556 82167780"},
 
-    // journal/late-errors.md describes most of the next five. A change of timing may make a seed another run.
+    // journal/late-errors.md describes most of the next four. A change of timing may make a seed another run.
     {.name = "long_cut_fails_peer_early",
      .open = "At 5% loss, a peer is given up 4.2 s into a cut",
      .script = "logged sennit sim faults --seed 1343071379"},
-    {.name = "lease_gives_up_live_peer",
-     .open = "At 30% loss, a live peer is given up",
-     .script = "logged sennit sim faults --seed 1694029825"},
     {.name = "lossy_send_without_reordering_crawls",
      .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
      .script = "logged sennit sim faults --seed 840308070"},

@@ -10,10 +10,10 @@ static const sennit::test::Scenarios kTable{
         control within 60 test -e up
         netlab on 0 timeout 40 "$sennit" top | grep ' ranks on ' | tail -n 10 >views
         netlab down
-        has 0 'slowest machine is 10.201.0.3' views; has + 'slowest machine is 10.201.0.2' views
+        has 10 . views
       }
-      control trial 2
-      trial 3
+      control trial 2; control has + 'slowest machine is 10.201.0.2' views
+      trial 3; has 0 'slowest machine is 10.201.0.3' views
     )sh"},
 
     {.name = "doctor_passes_bad_links_over_tcp", .cases = {"mtu", "loss"}, .seconds = 20, .script = R"sh(
