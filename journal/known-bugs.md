@@ -33,7 +33,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K15 | A write under a chosen key lands in the successor. | **Open:** `chosen_key_reaches_unmet_successor`. For a bare address, [no fix is possible](bugs/chosen_key_reaches_unmet_successor.md). |
 | K16 | A dead life's packets arrive until its death is known. | [Shown to be impossible](bugs/old_lifes_message_arrives_after_restart.md): `old_lifes_message_arrives_after_restart`. |
 | K17 | An old life that was never met passes for a newcomer. | Fixed: `unmet_old_life_gets_back_in`. |
-| K18 | An old packet passes for new after 78 hours, or if all clocks stood still. | [Shown to be impossible](bugs/suspended_machine_takes_old_packets.md). That is for stopped clocks, and has no expected failure. [The 78 hours are fixed](bugs/old_life_packet_applied.md). |
+| K18 | An old packet passes for new after 78 hours, or if all clocks stood still. | [Shown to be impossible](bugs/suspended_machine_takes_old_packets.md): `stopped_clocks_hide_old_packet`. That is for stopped clocks. [The 78 hours are fixed](bugs/old_life_packet_applied.md). |
 | K19 | A restarted rank gets another's old port, and its messages. | Fixed: `restarts_swap_ports_in_range`. |
 | K20 | Open MPI 4's `osc rdma` puts into the wrong window. | Fixed: `open_mpi_4_osc_rdma_puts_reach_wrong_rank`. It is refused there. |
 | K21 | Collectives in Python and torch ignore shapes. | Fixed: `python_sum_ignores_shapes`. |

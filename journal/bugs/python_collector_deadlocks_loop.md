@@ -9,3 +9,5 @@ The loop hung in a finalizer, with no fault.
 **Tests.** The scenario `python_collector_deadlocks_loop`.
 
 **Cost.** None.
+
+**An alarm.** On an overloaded machine the scenario ran into its limit of 45 s, with 3 s of processor time and no word from its watchdog. Twelve copies on three crowded cores then took 77 s each, with 5.3 s of processor time and 50 s of waiting for a core. None of their 48,000 rounds took over 0.16 s. So that looks like starvation, and the scenario now has cores of its own.

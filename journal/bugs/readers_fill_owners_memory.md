@@ -13,3 +13,13 @@
 **Failed attempt.** With the dynamic thresholds of `FairBudget`, the owner grew by 91 MiB for 800 readers, and one run took 52 s in place of 28 s.
 
 **Cost.** Once 16 MiB of copies are in flight, a peer gets 32 KiB in a round trip. For 800 readers the owner then grew by 58 MiB. But they took 60 s in place of 14 s, in one run of each, as endpoints of one process on three overloaded cores. Letting readers take turns with larger pieces was not tried.
+
+**It is no stall.** These are single runs on three shared cores, without encryption. The scenario now has 800 readers.
+
+| | c69290e7 | with the cap |
+|---|---|---|
+| 800 readers fetch 16 MiB three times | 33 s | stopped after 50 s |
+| The owner grows by | 272 and 551 MiB | 58 and 61 MiB |
+| Four live reads of 2 MiB, just after the 800 were paused | 1,528, 1, 1 and 1 ms | 6, 3, 3 and 3 ms |
+
+A tester once saw 300 ms for such a read. That would fit paused readers who hold the whole cap, and leave the others 1 KiB for each round trip until they time out.

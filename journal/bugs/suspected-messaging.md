@@ -14,3 +14,9 @@ What was suspected of messaging and of progress, and what trials showed.
 Goodput in that test is measured to the last of 999 senders, so one sender's run of losses decides it; [tail-loss.md](../tail-loss.md) traced one such run
 to a grant that was lost 13 times in a row. The test itself is deterministic, but any change to what is sent draws its losses anew, and
 has about one chance in 130 of failing it. Neither the test nor the timers were changed.
+
+## Two reports that did not repeat
+
+**A gather that stalled with often cancelled receives.** 2,400 endpoints sent four messages each to a root with `SENNIT_UNEXPECTED_MESSAGES=1000`, which cancelled its receives after at most 2 ms. In three runs, with 4,600 cancellations, all arrived, and the longest gap was 0.54 s.
+
+**102 s for 1.8 MB over `tcp`.** At 25% loss, four such sends took 7 to 12 s each. Nothing was changed for either.

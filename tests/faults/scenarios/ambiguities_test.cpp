@@ -14,4 +14,10 @@ static const sennit::test::Scenarios kTable{
     {.name = "tally_mixes_computations",
      .open = "the elements come from both",
      .script = "control accumulate_twice; accumulate_twice rounded"},
+
+    {.name = "stopped_clocks_hide_old_packet", .seconds = 25, .open = "the packet is taken", .script = R"sh(
+      export SENNIT_INTERFACE=lo SENNIT_PROVIDERS=udp
+      control timeout 100 suspended before
+      timeout 100 suspended before all-clocks
+    )sh"},
 };

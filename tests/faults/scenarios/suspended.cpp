@@ -1,6 +1,6 @@
 // The receiver is stopped for longer than the peer timeout, and finds afterwards that its monotonic clock has stood
 // still, as on a machine that was suspended. The kernel stamps the sender's packet `before` that or, as if it had
-// waited in the adapter or the hypervisor, `after` the clock has stopped.
+// waited in the adapter or the hypervisor, `after` the clock has stopped. A second argument stops the wall clock too.
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -16,13 +16,14 @@ struct Shared {
   std::atomic<int> listening, go, posted, received, seconds_lost;
 };
 Shared* shared;
-bool is_receiver = false;
+bool is_receiver = false, stops_all_clocks = false;
 
 int seconds_lost() { return is_receiver ? shared->seconds_lost.load() : 0; }
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int before = seconds_lost();
   const int result = syscall(SYS_clock_gettime, clock, time);
+  if (stops_all_clocks && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) time->tv_sec -= before;
   if (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE) time->tv_sec -= before;
   return before == seconds_lost() ? result : clock_gettime(clock, time);
 }
@@ -52,6 +53,7 @@ void stop(pid_t child) {
 }
 
 int main(int, char** argv) {
+  stops_all_clocks = argv[2] != nullptr;
   shared = shared_with_children<Shared>();
   const pid_t receiver = start([](AddressVector&, CompletionQueue& queue, Endpoint& endpoint) {
     is_receiver = true;

@@ -25,6 +25,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_collector_deadlocks_loop",
      .cases = {"plain", "cycle"},
      .seconds = 40,
+     .cores = sennit::test::kOwnCores,  // It must be woken thousands of times.
      .script = "logged py 45 collector_deadlocks_loop.py $1; has + finished"},
 
     // Survivors that call `next_event` after a failure still recover.
