@@ -6,4 +6,6 @@
 
 **Fix.** A rank that is cut off from the quorum already ends its team's epoch, long before it can be written off. A lone rank's saves, restores and flushes now ask for that, and throw `revoked` as those of a larger team do.
 
+A rank that was paused still flushed once before it learned of its write-off, in 3 of 3 runs. So a successor also claims the folder in its restore, and not only in its first save. A rank that had paused before its own first save then took the folder back, in 3 of 5 runs, so it now yields to a claim that is newer than its restore.
+
 **Test.** The scenario `cut_off_team_ends_its_successor`.

@@ -303,6 +303,9 @@ struct Checkpoint::State {
   std::optional<Error> start_writer(const NamedBuffers& buffers, const OnWait& on_wait) {
     if (!folder || epoch->writer) return std::nullopt;
     Takeover takeover(site(on_wait), store, buffers, read_clock(CLOCK_REALTIME).count());
+    // A lone rank that has slept since its restore may not know yet that it has been written off.
+    if (store.ledger().team.may_get_successor && job.size() == 1 && epoch->is_whole && !epoch->has_saved)
+      takeover.yield_to_new_claims();
     epoch->run(takeover, on_wait);
     const std::optional<Log> log = job.rank() == 0 ? std::optional(Log(job.settings())) : std::nullopt;
     if (takeover.spares_memory()) {
@@ -544,6 +547,8 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
   for (const std::string& warning : restore.warnings())
     Log(state_->job.settings()).write(LogLevel::warn, "{}", warning);
   if (!restored.from_disk) state_->resume_write(on_wait);
+  // The team before may only be paused, and must not write after what this one goes on from.
+  if (state_->store.ledger().team.may_be_successor && state_->folder->job == 0) state_->start_writer({}, on_wait);
   return restored;
 } catch (const std::bad_alloc&) {
   state_->give_up();

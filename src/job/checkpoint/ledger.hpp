@@ -81,7 +81,9 @@ class Ledger {
 
   /// What a checkpoint on disk must know of a surviving job. It is set before `join` returns.
   struct Team {
-    std::uint32_t berth = 0;  ///< As in `membership::Team`.
+    std::uint32_t berth = 0;        ///< As in `membership::Team`.
+    bool may_be_successor = false;  ///< Whether a team that is gone may have had that berth.
+    bool may_get_successor = false;
     Lenders* lenders = nullptr;
     std::shared_mutex lending;  ///< A writer's thread holds it while it uses `lenders`, since it may outlast the job.
   } team;

@@ -124,6 +124,8 @@ void Survival::join(const JoinWait& wait) {
   if (view->is_elastic() && prepare(view->epoch_of(slot_))) discard_completions();
   enter_epoch(view);
   if (view->is_elastic()) job_.ledger->team.berth = view->roster.team_of(slot_)->berth;
+  job_.ledger->team.may_be_successor = std::cmp_not_equal(team(), job_.ledger->team.berth);
+  job_.ledger->team.may_get_successor = view->has_teams();
   if (!await_the_others(deadline, [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }

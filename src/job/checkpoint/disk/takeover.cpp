@@ -17,11 +17,12 @@ Takeover::Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t 
       number_(site_.seat.rank == 0 ? wall_time_ns : 0) {}
 
 void Takeover::look() {
-  if (site_.folder.job == 0) after_all_of(before_, [this] { choose_number(); });
+  if (site_.folder.job == 0) after_all_of(before_, [this, known = site_.folder.latest_job] { choose_number(known); });
 }
 
-void Takeover::choose_number() {
+void Takeover::choose_number(std::uint64_t known_job) {
   if (refuse_if_taken(before_)) return;
+  if (yields_ && before_.latest_job() > known_job) return refuse_for_rival();
   after_largest(number_, [this] { note_number(); });
 }
 
@@ -47,15 +48,19 @@ void Takeover::conclude() {
     refusal_.emplace(Errc::system, failure_to("write to the checkpoint's folder"));
     spares_memory_ = true;
   } else if (!refuse_if_taken(after_) && after_.latest_job() > number_) {
-    refusal_.emplace(Errc::invalid_argument,
-                     fmt::format("another job is starting to save to {}: give each job a folder of its own",
-                                 site_.folder.path.string()));
+    refuse_for_rival();
   }
   if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
   site_.folder.job = number_;
   site_.folder.interrupted = after_.interrupted();
   site_.folder.base_job = after_.latest().job;
   site_.folder.base_version = after_.latest().version;
+}
+
+void Takeover::refuse_for_rival() {
+  refusal_.emplace(Errc::invalid_argument,
+                   fmt::format("another job is starting to save to {}: give each job a folder of its own",
+                               site_.folder.path.string()));
 }
 
 bool Takeover::refuse_if_taken(const Survey& survey) {

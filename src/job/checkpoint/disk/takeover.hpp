@@ -15,6 +15,8 @@ class Takeover final : public DiskSteps {
   /// disk are still in the order of their starts.
   Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t wall_time_ns);
 
+  /// Has it refused if anybody has claimed the folder since the last survey.
+  void yield_to_new_claims() { yields_ = true; }
   const Procedure& opening() const { return opening_; }
   /// Whether the refusal costs only durability, so that saves in memory may go on: a disk takes no claim, or it cannot
   /// be read and the job has a version already.
@@ -22,10 +24,11 @@ class Takeover final : public DiskSteps {
 
  private:
   void look();
-  void choose_number();
+  void choose_number(std::uint64_t known_job);
   void note_number();
   void claim();
   void conclude();
+  void refuse_for_rival();
   /// Returns whether it has refused the takeover.
   bool refuse_if_taken(const Survey& survey);
 
@@ -33,7 +36,7 @@ class Takeover final : public DiskSteps {
   OpeningOnly opening_;
   Survey before_{site_}, after_{site_};
   std::uint64_t number_;
-  bool spares_memory_ = false;
+  bool yields_ = false, spares_memory_ = false;
 };
 
 }  // namespace sennit::checkpoint

@@ -40,6 +40,56 @@ END
 
 }  // namespace
 
+// A team of one is cut off, or pauses at a step, and another takes its place.
+constexpr const char* kSuccessor = R"sh(
+      cat >rank.py <<'END'
+"""Teams of one save and flush steps in a shared folder, until `stop` exists."""
+import os, signal, sys, time, sennit
+job = sennit.join(survive=True, team_size=1)
+say = lambda text: job.rank == 0 and os.write(1, f"team {job.team} {text}\n".encode())
+checkpoint = sennit.Checkpoint(job, folder="night")
+try:
+    step = checkpoint.restore().get("step", 0)
+    say(f"restored {step}")
+    while not job.world.all_reduce(int(os.path.exists("stop"))):
+        time.sleep(1)
+        if job.team == 2 and os.environ["NETLAB"] == f"paused{step}":
+            os.write(1, f"pid 2 {os.getpid()}\n".encode())
+            os.kill(os.getpid(), signal.SIGSTOP)
+        step += 1
+        checkpoint.save(step=step)
+        checkpoint.flush()
+        say(f"flushed {step}")
+    job.finish()
+except sennit.Error as error:
+    say(f"has {type(error).__name__}: {error}")
+    sys.exit(1)
+END
+      start() {
+        control netlab on $1 mount -t tmpfs tmpfs /var/tmp
+        netlab on $1 sh -c 'echo $$ >$0; exec "$@"' launcher$1 "$sennit" run --name night -n 3 --nodes 3 --node-rank $2 \
+          --root h0:7000 $3 -- "$python" "$tmp/rank.py" >>"$log" 2>&1 &
+      }
+      trial() {
+        export NETLAB=$1
+        log=$tmp/log-$1
+        mkdir $1; cd $1
+        lab 4
+        for host in 0 1 2; do start $host $host --begin; done
+        control await 60 1 'team 2 flushed 3|^pid 2'
+        [[ $1 != cut ]] || control netlab cut 2
+        [[ $1 != killed ]] || control netlab on 2 kill $(<launcher2)
+        sleep 15
+        start 3 2 ''
+        [[ $1 != paused* ]] || { control await 60 1 'team 3 restored'; control netlab on 2 kill -CONT $(pid_of 2); }
+        await 60 1 'team 3 (flushed|has)'
+        sleep 3; touch stop
+        has + 'team 3 flushed'; has 0 'team 3 has'
+      }
+      control trial killed
+      trial $1
+    )sh";
+
 static const sennit::test::Scenarios kTable{
     {.name = "ways_of_leaving", .cases = languages_and_kinds(), .seconds = 20, .script = kToldInTime + R"sh(
       kind=$2 ranks=4 others=3
@@ -193,47 +243,8 @@ END
     )sh"},
 
     // The third team's machine is cut off, or in the control killed, and a fresh one takes its place.
-    {.name = "cut_off_team_ends_its_successor", .seconds = 60, .script = R"sh(
-      cat >rank.py <<'END'
-"""Teams of one save and flush steps in a shared folder, until `stop` exists."""
-import os, sys, time, sennit
-job = sennit.join(survive=True, team_size=1)
-say = lambda text: job.rank == 0 and os.write(1, f"team {job.team} {text}\n".encode())
-checkpoint = sennit.Checkpoint(job, folder="night")
-try:
-    step = checkpoint.restore().get("step", 0)
-    say(f"restored {step}")
-    while not job.world.all_reduce(int(os.path.exists("stop"))):
-        time.sleep(1)
-        step += 1
-        checkpoint.save(step=step)
-        checkpoint.flush()
-        say(f"flushed {step}")
-    job.finish()
-except sennit.Error as error:
-    say(f"has {type(error).__name__}: {error}")
-    sys.exit(1)
-END
-      start() {
-        control netlab on $1 mount -t tmpfs tmpfs /var/tmp
-        netlab on $1 sh -c 'echo $$ >$0; exec "$@"' launcher$1 "$sennit" run --name night -n 3 --nodes 3 --node-rank $2 \
-          --root h0:7000 $3 -- "$python" "$tmp/rank.py" >>"$log" 2>&1 &
-      }
-      trial() {
-        export NETLAB=$1
-        log=$tmp/log-$1
-        mkdir $1; cd $1
-        lab 4
-        for host in 0 1 2; do start $host $host --begin; done
-        control await 60 1 'team 2 flushed 3'
-        if [[ $1 == cut ]]; then control netlab cut 2; else control netlab on 2 kill $(<launcher2); fi
-        sleep 15
-        start 3 2 ''
-        await 60 1 'team 3 (flushed|has)'
-        sleep 3; touch stop
-        has + 'team 3 flushed'
-      }
-      control trial killed
-      trial cut
-    )sh"},
+    {.name = "cut_off_team_ends_its_successor",
+     .cases = {"cut", "paused3", "paused0"},
+     .seconds = 60,
+     .script = kSuccessor},
 };
