@@ -7,6 +7,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [restart_in_range_joins_late](restart_in_range_joins_late.md) | open | In a crowded range of ports, a restarted rank can take 9 s or more to join |
+| [machine_vouches_for_stranger](machine_vouches_for_stranger.md) | fixed | A machine's word for a stranger put a send's error off |
 | [tcp_never_connects_far_away](tcp_never_connects_far_away.md) | open | Over `tcp`, no connection opens at a round trip of 1.2 s |
 | [read_only_shm_ends_surviving_job](read_only_shm_ends_surviving_job.md) | fixed | With a read-only /dev/shm, every surviving job failed |
 | [ctrl_c_runs_rest_of_script](ctrl_c_runs_rest_of_script.md) | fixed | After Ctrl-C, a script ran its next commands and succeeded |

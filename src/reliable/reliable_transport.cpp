@@ -170,7 +170,7 @@ class ReliableTransport final : public Transport {
   bool can_send_unsent() const { return has_unsent() && !tx_scheduler_.jammed(); }
 
   std::optional<Liveness::Word> word_of(PeerIndex peer, Time now) const {
-    const auto report = link_.report_on(sessions_.address_of(peer), sessions_.present_incarnation(peer), now);
+    const auto report = link_.report_on(sessions_.address_of(peer), sessions_.awaited_incarnation(peer), now);
     if (!report) return std::nullopt;
     return Liveness::Word{report->alive_at, link_.blocked_towards(sessions_.address_of(peer)), report->behind,
                           report->heard};

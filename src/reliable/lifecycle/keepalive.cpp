@@ -31,7 +31,7 @@ Time Keepalive::due(PeerIndex peer, const Liveness::Standing& standing, Time now
 
 Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standing, Time now) {
   const Address& address = sessions_.address_of(peer);
-  const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now);
+  const auto report = link_.report_on(address, sessions_.awaited_incarnation(peer), now);
   // While our port seems blocked, even a fresh word counts for nothing. A peer that we went on sparing would be given
   // up unasked.
   const bool word_is_void = report && standing.half_spent && now - report->alive_at < liveness_.deadline() / 4 &&
@@ -73,7 +73,7 @@ bool Keepalive::is_swamped(PeerIndex peer, const link::MachineLink::Report& repo
 
 bool Keepalive::seems_gone(PeerIndex peer, Time now) const {
   const Address& address = sessions_.address_of(peer);
-  if (const auto report = link_.report_on(address, sessions_.present_incarnation(peer), now)) return report->exited;
+  if (const auto report = link_.report_on(address, sessions_.awaited_incarnation(peer), now)) return report->exited;
   const auto successor = link_.report_on(address, 0, now);
   return successor && now - successor->alive_at < liveness_.silence(peer, now);
 }

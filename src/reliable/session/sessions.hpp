@@ -94,10 +94,12 @@ class Sessions {
   /// The peer's record, without allocating one. It may be null if no session with the peer has been attempted.
   const Session* find(PeerIndex peer) const { return sessions_.find(peer); }
   const PerPeer<Session>& all() const { return sessions_; }
-  /// The peer's incarnation in its open session, or 0 if none is open.
-  std::uint64_t present_incarnation(PeerIndex peer) const {
+  /// The incarnation for which the peer's machine may vouch: that of the open session, or else the one that was named.
+  /// It is 0 if whoever has the address counts as the peer.
+  std::uint64_t awaited_incarnation(PeerIndex peer) const {
     const Session* session = find(peer);
-    return session != nullptr && session->state == Session::State::open ? session->peer_incarnation : 0;
+    if (session != nullptr && session->state == Session::State::open) return session->peer_incarnation;
+    return options_.admits(peer, {}) ? 0 : options_.named_incarnation(peer);
   }
   const Address& own_address() const { return own_address_; }
   const Address& address_of(PeerIndex peer) const { return peers_.address_of(peer); }

@@ -1,6 +1,31 @@
 // An operation reaches only the process that it was meant for.
 #include "scenario/scenario.hpp"
 
+// PROVIDER [SECONDS_TO_JOIN]: two jobs share a key and a range of ports. All their ranks on one machine are killed,
+// again and again.
+static constexpr const char* kRestartsInRange = R"sh(
+  export SENNIT_PROVIDERS=shm,$1
+  trial() {
+    export NETLAB=lab$2 SENNIT_PORT=$1
+    lab 2
+    : >"$log"
+    for job in 1 3; do
+      machines 2 2000$job 0 --name job$job-$2 -n 32 --keep-going --restart 9999 -- addressed_sends ${job}00 >>"$log" 2>errors
+    done
+    for ((round = 1; round <= $2; round++)); do
+      must await $3 $((32 * round)) '^pid|WRONG'
+      sleep 1.5
+      all_right
+      netlab on 1 kill -KILL $(for rank in {116..131} {316..331}; do pid_of $rank; done)
+    done
+    sleep 13
+    all_right
+    netlab down
+  }
+  control trial 0 4 60
+  trial 20000-20099 ${ROUNDS:-14} ${2:-60}
+)sh";
+
 static const sennit::test::Scenarios kTable{
     // Whoever has taken a rank's port does not pass for that rank.
     {.name = "dead_ranks_sends_reach_another_job", .cases = {"shm", "udp", "tcp"}, .script = R"sh(
@@ -13,29 +38,17 @@ static const sennit::test::Scenarios kTable{
       all_right
     )sh"},
 
-    // Two jobs share a key and a range of ports. All their ranks on one machine are killed, again and again.
-    {.name = "restarts_swap_ports_in_range", .cases = {"udp", "tcp"}, .seconds = 70, .cores = 2, .script = R"sh(
-      export SENNIT_PROVIDERS=shm,$1
-      trial() {
-        export NETLAB=lab$2 SENNIT_PORT=$1
-        lab 2
-        : >"$log"
-        for job in 1 3; do
-          machines 2 2000$job 0 --name job$job-$2 -n 32 --keep-going --restart 9999 -- addressed_sends ${job}00 >>"$log" 2>errors
-        done
-        for ((round = 1; round <= $2; round++)); do
-          must await 20 $((32 * round)) '^pid|WRONG'
-          sleep 1.5
-          all_right
-          netlab on 1 kill -KILL $(for rank in {116..131} {316..331}; do pid_of $rank; done)
-        done
-        sleep 13
-        all_right
-        netlab down
-      }
-      control trial 0 4
-      trial 20000-20099 ${ROUNDS:-14}
-    )sh"},
+    {.name = "restarts_swap_ports_in_range",
+     .cases = {"udp", "tcp"},
+     .seconds = 170,
+     .cores = 2,
+     .script = kRestartsInRange},
+    {.name = "restart_in_range_joins_late",
+     .cases = {"tcp 5"},
+     .seconds = 40,
+     .cores = 2,
+     .open = "It takes about 9 s",
+     .script = kRestartsInRange},
 
     // The ranks of one machine crash, and that machine is given to another job with the same key and range of ports.
     {.name = "dead_ranks_sends_reach_next_job", .seconds = 25, .cores = 2, .script = R"sh(

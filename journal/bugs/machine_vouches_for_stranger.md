@@ -1,0 +1,11 @@
+# A machine's word for a stranger put a send's error off
+
+**Found by** `restarts_swap_ports_in_range`, once it had its original's check of hung sends again, on a loaded machine.
+
+**How it showed.** Over `tcp`, sends to a rank whose port another process had taken failed after up to 18 s at 869f71c4, and up to 63 s at 22681cf7. Those were four and five copies of the scenario on four cores.
+
+**Cause.** A machine may vouch only for the process that is meant. Without a session, its word for any holder of the port counted. Since [seats](../seats.md), a stranger there opens no session, so that word went on, and time in which repeated questions had to wait for their turn was not counted.
+
+**Fix.** Without a session, only the word for the named incarnation counts, unless the endpoint would admit anybody at that address. In five such runs no send took 10 s.
+
+**Test.** That scenario. It showed the bug only on crowded cores.
