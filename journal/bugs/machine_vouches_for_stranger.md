@@ -9,3 +9,5 @@
 **Fix.** Without a session, only the word for the named incarnation counts, unless the endpoint would admit anybody at that address. In five such runs no send took 10 s.
 
 **Test.** That scenario. It showed the bug only on crowded cores.
+
+**Cost.** A rank's restart has no word until `refresh` or `recover` has named it, so before that it must answer a crowd itself. Another fix, which kept the word for any successor of a crowd, still left a late send in one of three runs.

@@ -18,7 +18,8 @@ static const sennit::test::Scenarios kTable{
             "$sennit" run -n 2 --nodes 2 --node-rank $host --root h0:7000 -- marked_lines >>$log 2>&1 &
         done
         control await 10 1 : address
-        netlab on 1 sh -c 'kill -KILL $(pgrep -P $0) $0' "$(<launcher1)"
+        # A launcher that outlived its rank for a moment would report the exit, and no data would be sent.
+        netlab on 1 sh -c 'kill -STOP $0; kill -KILL $(pgrep -P $0) $0' "$(<launcher1)"
         sleep 0.5
         read -r packets leaked < <(netlab on 1 "${stranger[@]}" take_port "$(<address)")
         netlab down
