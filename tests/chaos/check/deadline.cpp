@@ -20,9 +20,6 @@ Deadline::Deadline(const Digest& owner, Spans excused)
       away_(excused_),
       long_pause_(kDeadline - (owner.totals.facts.among_hubs ? kGapAmongHubs : kGap)) {
   const Spans stalls = owner.noted({Note::Topic::starved});
-  for (const auto& [begin, end] : stalls) {
-    if (end - begin >= long_pause_) pauses_.add({begin, end});
-  }
   held_up_.add(stalls);
   away_.add(stalls);
   away_.add(pauses_);

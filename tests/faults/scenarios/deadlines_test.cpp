@@ -21,6 +21,10 @@ static const sennit::test::Scenarios kTable{
      .seconds = 20,
      .open = "A waiter that was paused for nearly all of the 10 s listens for its peer before it reports an error",
      .script = "paused_waiter 100 $1"},
+    {.name = "late_own_pause_puts_error_off",
+     .seconds = 20,
+     .open = "A waiter that was paused from second 5.5 to 9.5 listens for its peer before it reports an error",
+     .script = "paused_waiter 5500 4000"},
 
     // A partition that is followed at once by a one-way black hole must fail a read within 10 s. CONTROL=1: B stays
     // quiet.

@@ -5,7 +5,7 @@ static const sennit::test::Scenarios kTable{
     // A partition of under 5 s must fail nothing, however many other peers are dead.
     {.name = "dead_peers_starve_live_ones", .seconds = 20, .script = "ulimit -n 8192; master_of_dead"},
 
-    // The trial of dead_peers_starve_live_ones, on one core that it shares with three busy loops, which get 99% of it.
+    // The trial of dead_peers_starve_live_ones, on one core that it shares with three busy loops, which soon get all of it.
     {.name = "dead_peers_starve_on_busy_core",
      .seconds = 20,
      .cores = 4,
@@ -14,7 +14,10 @@ static const sennit::test::Scenarios kTable{
       ulimit -n 8192
       core=$(taskset -cp $$ | grep -oE '[0-9]+$')
       for _ in 1 2 3; do taskset -c $core timeout 25 sh -c 'while :; do :; done' & done
-      logged taskset -c $core nice -n 15 master_of_dead || { control has 1 ^beside; false; }
+      taskset -c $core master_of_dead >$log &
+      set_priority() { renice -n $1 -p $(ls /proc/$!/task) >/dev/null; }
+      sleep 4; set_priority 19; sleep 21; set_priority 0 || true
+      wait $! || { control has 1 ^beside; false; }
     )sh"},
 
     // What is posted 3 s after a partition has healed must succeed.

@@ -25,7 +25,9 @@ std::uint64_t failures_in_turn(Duration round_trip, Duration before, Duration pa
     cluster[node].process().pause_until(cluster.now() + pause);
     cluster.run_for(pause);
   }
-  cluster.run_for(3s);
+  const std::uint64_t moved = cluster.total(&Statistics::bytes_received);
+  cluster.run_for(10s);
+  EXPECT_GT(cluster.total(&Statistics::bytes_received) - moved, sent.size());
   return cluster.failures();
 }
 
