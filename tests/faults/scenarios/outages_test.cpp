@@ -5,7 +5,8 @@ static const sennit::test::Scenarios kTable{
     // A partition of under 5 s must fail nothing, however many other peers are dead.
     {.name = "dead_peers_starve_live_ones", .seconds = 20, .script = "ulimit -n 8192; master_of_dead"},
 
-    // The trial of dead_peers_starve_live_ones, on one core that it shares with three busy loops, which soon get all of it.
+    // The trial of dead_peers_starve_live_ones, on one core that it shares with three busy loops, which soon get all of
+    // it.
     {.name = "dead_peers_starve_on_busy_core",
      .seconds = 20,
      .cores = 4,
