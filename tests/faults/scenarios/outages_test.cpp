@@ -5,8 +5,7 @@ static const sennit::test::Scenarios kTable{
     // A partition of under 5 s must fail nothing, however many other peers are dead.
     {.name = "dead_peers_starve_live_ones", .seconds = 20, .script = "ulimit -n 8192; master_of_dead"},
 
-    // The trial of dead_peers_starve_live_ones, on one core that it shares with three busy loops, which soon get all of
-    // it.
+    // The trial of dead_peers_starve_live_ones, on one core, where three busy loops soon starve its workers.
     {.name = "dead_peers_starve_on_busy_core",
      .seconds = 20,
      .cores = 4,
@@ -16,8 +15,8 @@ static const sennit::test::Scenarios kTable{
       core=$(taskset -cp $$ | grep -oE '[0-9]+$')
       for _ in 1 2 3; do taskset -c $core timeout 25 sh -c 'while :; do :; done' & done
       taskset -c $core master_of_dead >$log &
-      set_priority() { renice -n $1 -p $(ls /proc/$!/task) >/dev/null; }
-      sleep 4; set_priority 19; sleep 21; set_priority 0 || true
+      set_policy() { for thread in $(ls /proc/$!/task | grep -vx $!); do chrt --$1 -p 0 $thread; done; }
+      sleep 4; set_policy idle
       wait $! || { control has 1 ^beside; false; }
     )sh"},
 
