@@ -98,14 +98,20 @@ class Epoch {
   void call_roll(Job& job, const Store& store, const OnWait& on_wait) {
     std::array<std::uint64_t, 2> names{store.name_hash(), ~store.name_hash()};
     const Values values(names.data(), names.size(), kRollCall);
+    bool is_own_failure = false;
+    const auto look = [&] {
+      is_own_failure = true;
+      InOnWait::call(on_wait);
+      group_.check();
+      is_own_failure = false;
+    };
     try {
       group_.check();
-      collectives::Runtime::run_in(job.world(), {Collective::Kind::all_reduce, values, values, ReduceOp::max}, [&] {
-        InOnWait::call(on_wait);
-        group_.check();
-      });
+      collectives::Runtime::run_in(job.world(), {Collective::Kind::all_reduce, values, values, ReduceOp::max}, look);
     } catch (const Error& error) {
-      if (error.code() != Errc::invalid_argument) give_up();
+      // A last save must still work after Ctrl-C has aborted the world. Our group finds a peer's failure by itself.
+      if (!is_own_failure && error.code() != Errc::invalid_argument) return;
+      if (is_own_failure) give_up();
       throw;
     } catch (...) {
       give_up();

@@ -243,6 +243,22 @@ static const sennit::test::Scenarios kTable{
       holds $? '<' 124
       has 2 InvalidArgument
     )sh"},
+    {.name = "save_after_ctrl_c_fails", .script = R"sh(
+      logged must job 40 -n 2 -- $python -c 'if True:
+        import sennit
+        job = sennit.join(); checkpoint = sennit.Checkpoint(job); checkpoint.save(step=1)
+        if job.rank == 0: job.world.abort()
+        assert checkpoint.save(step=2) == 2'
+    )sh"},
+    {.name = "slow_thread_fails_other_checkpoints", .seconds = 15, .open = "The saves are refused", .script = R"sh(
+      trial() { logged must job 60 -n 2 -- $python -c 'if True:
+        import concurrent.futures, sys, time, sennit
+        job = sennit.join(); both = [sennit.Checkpoint(job, name=name) for name in "ab"]; [each.restore() for each in both]
+        save = lambda i: time.sleep(int(sys.argv[1]) * (i != job.rank)) or both[i].save()
+        list(concurrent.futures.ThreadPoolExecutor(2).map(save, (0, 1)))' $1; }
+      control trial 1
+      trial 14
+    )sh"},
     {.name = "stalled_var_tmp_blocks_join", .seconds = 20, .open = "`join` waits for the disk", .script = R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' fcntl string unistd sys/stat) -o stall.so -x c - <<<'
         int lstat(const char* path, struct stat* facts) {
