@@ -10,4 +10,4 @@ An independent test of c69290e7, made by a model, found it. One rank saved while
 
 **Cost.** One more all-reduce of 16 bytes in each save and restore. A thread can no longer save while another makes calls of the world.
 
-An independent test of 22681cf7, made by a model, found two more costs. A last save failed after Ctrl-C had aborted the world. A save now goes on unless the world has failed by a disagreement, as `save_after_ctrl_c_fails` shows. And a thread that is over a peer timeout late looks like a call that will never come, so `slow_thread_fails_other_checkpoints` is expected to fail.
+An independent test of 22681cf7, made by a model, found two more costs. A last save failed after Ctrl-C had aborted the world. A save now goes on after the world has failed, as `save_after_ctrl_c_fails` shows. After a disagreement there, the others have a peer timeout to come to it. And a thread that is over a peer timeout late looks like a call that will never come, so `slow_thread_fails_other_checkpoints` is expected to fail.

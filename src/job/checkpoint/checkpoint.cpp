@@ -110,8 +110,10 @@ class Epoch {
       collectives::Runtime::run_in(job.world(), {Collective::Kind::all_reduce, values, values, ReduceOp::max}, look);
     } catch (const Error& error) {
       // A last save must still work after Ctrl-C has aborted the world. Our group finds a peer's failure by itself.
-      if (!is_own_failure && error.code() != Errc::invalid_argument) return;
-      if (is_own_failure) give_up();
+      if (error.code() == Errc::invalid_argument)
+        disagreement_.emplace(error, deadline_after(now(), job.settings().peer_timeout));
+      if (!is_own_failure) return;
+      give_up();
       throw;
     } catch (...) {
       give_up();
@@ -202,14 +204,19 @@ class Epoch {
   void await_collectives(const OnWait& on_wait) {
     for (Request& request : requests_) {
       Status status;
-      while ((status = request.wait(on_wait ? kOnWaitPeriod : kForever).status) == Errc::timed_out)
+      while ((status = request.wait(on_wait || disagreement_ ? kOnWaitPeriod : kForever).status) == Errc::timed_out) {
         InOnWait::call(on_wait);
+        if (disagreement_ && now() >= disagreement_->second) break;
+      }
+      if (const auto before = std::exchange(disagreement_, {}); before && !status.ok()) throw Error(before->first);
       if (!status.ok()) group_.check();
       status.check();
     }
     requests_.clear();
   }
 
+  /// Why `call_roll` has failed, and until when the others may still come: their own call may have been interrupted.
+  std::optional<std::pair<Error, Time>> disagreement_;
   std::uint64_t lender_count_ = 0;
   std::vector<Lender> lenders_;
   OnWait while_borrowing_;  ///< It is valid during the call that has last used `borrow`.
