@@ -31,3 +31,5 @@ Naming that caller, or listing the address again, ends this, since the program t
 **Cost.** The old life's operations fail only at the timeout. A newcomer that takes the address within a round trip of the call is ignored too.
 
 **What is not refused.** Nothing links an unknown process to its endpoints at other addresses. Other address vectors were not told of the restart.
+
+**A needless failure that came with it.** A model that tested this found that an unlisted client, which took the dead peer's port before the call, is ignored too. Its packets are those of the old life, so one of the two must be treated wrongly. A failure is the lesser harm.
