@@ -485,6 +485,11 @@ int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
   return is_exact ? 1 : 0;
 }
 
+// The caller's flags decide whether gfortran adds no, one or two underscores to the name of an external procedure.
+#define SENNIT_OTHER_SPELLINGS(name)                \
+  [[gnu::alias(#name "_")]] decltype(name##_) name; \
+  [[gnu::alias(#name "_")]] decltype(name##_) name##__;
+
 // The procedures of gfortran/lent.inc.in.
 #define SENNIT_LENT(rank, Given)                                                                                     \
   void sennit_receive_##rank##_(sennit_job* const* job, int from, int tag, const Given* buffer,                      \
@@ -509,7 +514,11 @@ int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
     pass_on(error, [&] {                                                                                             \
       sennit_fortran_checkpoint_add(checkpoint, Standard(name, length).get(), Standard(array).get(), error);         \
     });                                                                                                              \
-  }
+  }                                                                                                                  \
+  SENNIT_OTHER_SPELLINGS(sennit_receive_##rank)                                                                      \
+  SENNIT_OTHER_SPELLINGS(sennit_read_##rank)                                                                         \
+  SENNIT_OTHER_SPELLINGS(sennit_register_##rank)                                                                     \
+  SENNIT_OTHER_SPELLINGS(sennit_checkpoint_add_##rank)
 SENNIT_LENT(0, ScalarOfClass)
 SENNIT_LENT(1, ArrayOfClass)
 SENNIT_LENT(2, ArrayOfClass)

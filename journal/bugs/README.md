@@ -7,6 +7,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
+| [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
+| [ulfm_rget_accumulate_succeeds_at_dead_rank](ulfm_rget_accumulate_succeeds_at_dead_rank.md) | fixed | Under ULFM, `MPI_Rget_accumulate` succeeded at a dead rank |
+| [ulfm_failed_lock_stays_held](ulfm_failed_lock_stays_held.md) | fixed | Under ULFM, a lock that reported a failure was held |
 | [restart_in_range_joins_late](restart_in_range_joins_late.md) | open | In a crowded range of ports, a restarted rank can take 9 s or more to join |
 | [machine_vouches_for_stranger](machine_vouches_for_stranger.md) | fixed | A machine's word for a stranger put a send's error off |
 | [tcp_never_connects_far_away](tcp_never_connects_far_away.md) | open | Over `tcp`, no connection opens at a round trip of 1.2 s |

@@ -6,7 +6,7 @@
 
 **Cause.** Open MPI's `osc/rdma` counts a failed access as done.
 
-**Fix.** The plug-in notes each rank at which an access has failed. From then on a flush, lock, unlock, fence or `MPI_Win_complete` returns `MPI_ERR_PROC_FAILED` on every window that has this rank.
+**Fix.** The plug-in notes each rank at which an access has failed. From then on a flush, unlock, fence or `MPI_Win_complete` returns `MPI_ERR_PROC_FAILED` on every window that has this rank.
 That holds for a live target too, since another member may keep its lock and its address.
 
 **Test.** The scenario of this name.

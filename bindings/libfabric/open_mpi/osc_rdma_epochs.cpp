@@ -23,13 +23,25 @@ bool has_lost_target(MpiWindow window) {
          std::ranges::any_of(members, [](int rank) { return rank < 0 || lost_targets.contains(rank); });
 }
 
-/// A call whose success would vouch for accesses. osc/rdma counts a failed one as done.
+/// The result of a call whose success would vouch for accesses. osc/rdma counts a failed one as done.
+int checked(int error, MpiWindow window) {
+  constexpr int kProcessFailed = 75;  // MPI_ERR_PROC_FAILED.
+  return error == 0 && has_lost_access && has_lost_target(window) ? kProcessFailed : error;
+}
+
 template <class Call, class... Arguments>
 struct Checked {
   static int repaired(Arguments... arguments, MpiWindow window) {
-    constexpr int kProcessFailed = 75;  // MPI_ERR_PROC_FAILED.
-    const int error = original(arguments..., window);
-    return error == 0 && has_lost_access && has_lost_target(window) ? kProcessFailed : error;
+    return checked(original(arguments..., window), window);
+  }
+  static inline decltype(&repaired) original;
+};
+
+/// MPI_Rget_accumulate has fetched by the time that it returns, and its request drops an error.
+template <class... Arguments>
+struct CheckedRequest {
+  static int repaired(Arguments... arguments, MpiWindow window, void* request) {
+    return checked(original(arguments..., window, request), window);
   }
   static inline decltype(&repaired) original;
 };
@@ -56,14 +68,14 @@ void repair_epochs_of_osc_rdma(void** first) {
   const std::span table(first, kSlots);
   install_for<Checked<struct Fencing, int>>("ompi_osc_rdma_fence_atomic", table);
   install_for<Checked<struct Completing>>("ompi_osc_rdma_complete_atomic", table);
-  install_for<Checked<struct Locking, int, int, int>>("ompi_osc_rdma_lock_atomic", table);
-  install_for<Checked<struct Locking, int>>("ompi_osc_rdma_lock_all_atomic", table);
   install_for<Checked<struct Unlocking, int>>("ompi_osc_rdma_unlock_atomic", table);
   install_for<Checked<struct Unlocking>>("ompi_osc_rdma_unlock_all_atomic", table);
   install_for<Checked<struct Remote, int>>("ompi_osc_rdma_flush", table);
   install_for<Checked<struct Remote>>("ompi_osc_rdma_flush_all", table);
   install_for<Checked<struct Local, int>>("ompi_osc_rdma_flush_local", table);
   install_for<Checked<struct Local>>("ompi_osc_rdma_flush_local_all", table);
+  install_for<CheckedRequest<const void*, int, void*, void*, int, void*, int, std::ptrdiff_t, int, void*, void*>>(
+      "ompi_osc_rdma_rget_accumulate", table);
   install_for<Start>("ompi_osc_rdma_start_atomic", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_rdma_post_atomic", table);
   install_for<Epoch<struct Exposure>::End>("ompi_osc_rdma_wait_atomic", table);

@@ -8,6 +8,12 @@ static const Scenarios kTable{
       . "$here/unclear.sh"
       each must "./unclear "{0,1,-1,140737488351232}
     )sh"},
+    {.name = "fortran_link_needs_default_underscores", .script = R"sh(
+      needs "a Fortran compiler" test -e "$build/fortran/sennit.mod"
+      trial() { gfortran "$@" -I"$build/fortran" "$here/own_message.f90" -L"$build/lib" -Wl,-rpath,"$build/lib" -lsennit_fortran && ./a.out; }
+      control trial
+      each trial -fno-underscoring -fsecond-underscore
+    )sh"},
     {.name = "fortran_refuses_array_from_intrinsic",
      .open = "gfortran leaves the distance between the elements unset",
      .script = R"sh(

@@ -4,6 +4,15 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
+    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .open = "A log gains two lines a second", .script = R"sh(
+      . "$here/mpi.sh"
+      echo $'#include <mpi.h>\nint main() { MPI_Init(0, 0); return MPI_Finalize(); }' >solver.c
+      from=$tmp compile solver
+      lab 2
+      lines() { across 60 h0,h1 --output-filename logs$1 -np 2 sh -c "$program; sleep $1; true" >&2 && wc -l <logs$1/1/rank.0/stderr >lines$1; }
+      control each lines 0 15
+      holds "$(<lines15)" '<=' $(($(<lines0) + 6))
+    )sh"},
     {.name = "mpirun_ends_with_true_status",
      .cases = {"finish", "quick", "script", "abort", "exit", "kill", "pause", "cut", "cut_and_kill"},
      .versions = {kDebian, kOpenMpi5, kMpich},

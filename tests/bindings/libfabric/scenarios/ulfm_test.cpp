@@ -80,7 +80,7 @@ static const Scenarios kTable{
       stencil 3 control lose_daemon
     )sh"},
     {.name = "ulfm_window_calls_succeed_at_dead_rank",
-     .cases = {"get", "add", "put"},
+     .cases = {"get", "add", "put", "request"},
      .versions = {kOpenMpi5},
      .script = R"sh(
       . "$here/mpi.sh"
@@ -89,6 +89,14 @@ static const Scenarios kTable{
       trial() { rm -f done; says "RESULT $1 $3" across 20 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 $program $1 $2; }
       control trial $1 0 "succeeded with $([[ $1 == put ]] || echo 77)"
       trial $1 9 failed
+    )sh"},
+    {.name = "ulfm_failed_lock_stays_held", .versions = {kOpenMpi5}, .seconds = 10, .script = R"sh(
+      . "$here/mpi.sh"
+      compile lock_after_loss
+      lab 3
+      trial() { rm -f done; says "rank 2's lock" across 25 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 $program $1; }
+      control trial 0
+      trial 1
     )sh"},
     {.name = "ulfm_isendrecv_outlasts_dead_rank", .versions = {kOpenMpi5}, .seconds = 15, .script = R"sh(
       . "$here/mpi.sh"

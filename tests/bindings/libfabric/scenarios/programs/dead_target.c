@@ -25,7 +25,10 @@ int main(int argc, char** argv) {
     if (!strcmp(argv[1], "get")) error = MPI_Get(&got, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window);
     if (!strcmp(argv[1], "put")) error = MPI_Put(&one, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window);
     if (!strcmp(argv[1], "add")) error = MPI_Fetch_and_op(&one, &got, MPI_LONG, 1, 0, MPI_SUM, window);
-    if (!error) error = MPI_Win_flush(1, window);
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (!strcmp(argv[1], "request"))
+      error = MPI_Rget_accumulate(&one, 1, MPI_LONG, &got, 1, MPI_LONG, 1, 0, 1, MPI_LONG, MPI_SUM, window, &request);
+    if (!error) error = request != MPI_REQUEST_NULL ? MPI_Wait(&request, MPI_STATUS_IGNORE) : MPI_Win_flush(1, window);
     dprintf(1, "RESULT %s %s with %ld\n", argv[1], error ? "failed" : "succeeded", got);
     fclose(fopen("done", "w"));
   }
