@@ -83,6 +83,14 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_thread_overtakes_task", .script = "py 60 thread_overtakes_task.py"},
     {.name = "python_thread_overtakes_gap", .script = "py 60 thread_overtakes_gap.py"},
 
+    {.name = "restarted_shuts_out_ports_next_holder",
+     .seconds = 20,
+     .open = "The newcomer is taken for the old life",
+     .script = R"sh(
+      control py 50 ports_next_holder.py after
+      py 50 ports_next_holder.py before
+    )sh"},
+
     {.name = "python_closed_receive_reorders_messages",
      .open = "the message of a closed receive comes after a later result that the program has taken",
      .script = "py 60 closed_after_later_result.py"},
