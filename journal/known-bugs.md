@@ -93,12 +93,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 
 | | what it is | verdict |
 |---|---|---|
-| K49 | The blocked port of a hub on saturated cores goes unreported. | **Open:** none. |
+| K49 | The blocked port of a hub on saturated cores goes unreported. | **Open:** none. [One trial of ten](port-leases.md#results) is still late. |
 | K50 | Small packets hide a port that drops large ones. | Fixed: `NarrowedHub.SmallMessagesDoNotPutThatOff`. |
 | K51 | Slow partners hide a blocked port. | Fixed: `Machines.ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind`. |
 | K52 | A port that was cut during the waiter's pause is reported late. | **Open:** none. |
 | K53 | A fault of one idle pair of ports is reported late. | **Open:** `idle_pair_of_ports_is_reported_late`. |
-| K54 | A process that waits for a core gets 17 s more. | Fixed: `StarvedProcess.IsWaitedForBeyondTheTimeoutOverSharedMemoryButNotOverDatagrams`. Shared memory still waits, where the kernel shows that the peer lives. |
+| K54 | A process that waits for a core gets 17 s more. | Fixed: `StarvedProcess.IsWaitedForBeyondTheTimeoutOverSharedMemoryButNotOverDatagrams`. Other machines now give such a process up, which is a known issue. Shared memory still waits. |
 | K55 | A receive that matches just after its own pause fails late. | **Open:** none. Over `udp` it is fixed: `unread_message_delays_error`. |
 | K56 | After a wrong suspicion, a write-off takes 10.6 s. | **Open:** none. `distant_finish_fails_late` shows the same lateness from another cause. |
 | K57 | A collective's error is late if all nine watchers stop. | **Open:** `all_watchers_take_news_with_them`. |
@@ -162,7 +162,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K95 | The load of `Trial.EveryPromiseHoldsUnderFaults` failed now and then on overloaded cores. | **Open:** none. [One cause](bugs/own_pause_delays_error.md) is fixed, and the first record is lost. Five new runs on overloaded cores passed. |
 | K96 | In the trial `storm`, accesses between healthy peers once stood still. | **Open:** none. [Two causes](standstills.md) are fixed, and the record is lost. |
 | K97 | A peer's footprint is measured close to its limit of 128 bytes. | No bug. Six runs at once on three busy cores gave 120 to 123 bytes. |
-| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced: on three cores that it shared with several trials, its errors took 12 to 16 s. The second [is traced](bugs/dying_rank_gives_survivors_bad_key.md). |
+| K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced, with errors after 11 to 16 s, and so can still fail on an overloaded machine. The second [is traced](bugs/dying_rank_gives_survivors_bad_key.md). |
 | K99 | Seed 2000000000128 passes only by timing. | **Open:** `heavy_loss_gives_up_live_peers`. It seems to be K71. The simulator is exact, so that test cannot vary between runs. |
 | K100 | Two simulated tests pass only on most seeds. | **Open:** `starved_gather_fails_on_some_seeds`. The first is K67. In the second [nothing fails](bugs/suspected-timing.md), and one sender is unlucky. |
 | K101 | Three scenarios each ran out of time once. | **Open:** none. The control of `route_mtu_stalls` has no Sennit in it. Forty new jobs of `early_halt_hangs_joining_rank` on crowded cores all ended by themselves. |

@@ -54,7 +54,7 @@ The judge of `sennit chaos` stopped its clock for every wait of the waiter for a
 The starved gather passed on network seeds 26 to 43. One real run of `blocked_hub` with seed 940025, on three saturated cores, had no violation, and `slow_root_is_given_up` passed its one run there.
 Two sweeps of 8,000 fresh seeds had no late error, and one needless failure each, both with broken relays. Seed 2000670000521 fails without these changes too. Seed 2000680000159 passes without these changes, and is not traced.
 
-Most needless failures with hubs had [one cause](bugs/stopped_contact_blocks_port.md). With that mended, 27,000 seeds with hubs and 32,000 of five families had no violation. Nor had 50,000 at c69290e7. Seeds 1694029825 and 1343071379 still fail.
+Most needless failures with hubs had [one cause](bugs/stopped_contact_blocks_port.md). With that mended, 27,000 seeds with hubs and 32,000 of five families had no violation. Nor had 50,000 at c69290e7. Seeds 1694029825 and 1343071379 still failed. The first has since become another run.
 
 `blocked_hub` then ran with seeds 940025 to 940034, two at a time on three saturated cores. Nine runs were clean. In 940027, 41 errors after one block of incoming packets were late, and the latest that was printed took 10.7 s. That block began 4.7 s after another had ended.
 Processes waited up to 2 s for a core, so the hub may have found its block late, as in `late_reader_finds_blocked_port_late`. That is not traced.
