@@ -20,11 +20,12 @@ struct Client final : link::MachineLink::Client {
     stamp = heartbeat.stamp;
   }
   bool has_been_behind() override { return false; }
-  Duration read_lag(Time) const override { return std::chrono::seconds(1); }
+  Time read_until() const override { return now - std::chrono::seconds(1); }
   Duration min_round_trip() const override { return std::chrono::microseconds(50); }
   std::size_t job_size() const override { return 2; }
 
   std::uint64_t stamp = 0;
+  Time now;
 };
 
 Address any_address(Input& input) {
@@ -61,6 +62,7 @@ void attack(Input input) {
   Client client;
   link::MachineLink link(*state, client, {kOwn, 1, std::chrono::milliseconds(8500), kProcessesInPacket});
   for (Time now(std::chrono::hours(1)); !input.empty(); now += std::chrono::milliseconds(16) * input.get()) {
+    client.now = now;
     const Address peer = any_address(input);
     require(link.watch(peer, input.flag(), now) < now + std::chrono::seconds(4), "nothing puts the next question off");
     const auto heartbeat = wire::verify_heartbeat(wire::sign(forge(input, client.stamp), kOwn, kKey, 0), kOwn, kKey);
