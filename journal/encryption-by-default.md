@@ -62,3 +62,13 @@ c69290e7 and cffbd21f ran three times each, in turn, on an otherwise idle machin
 | the same over `shm`, GB/s | 6.0 (4.1-7.6) | 4.0 (3.7-7.3) | |
 
 Without encryption every range overlaps the old one, so the other fixes cost less than these runs can show.
+
+## The night after the longer header
+
+c69290e7 and ad95dd02 ran three times each, in turn, on an otherwise idle machine of 32 cores. The command was `bench/run compare -s 4x2`, with 500 steps on `clean` and 100 on `lossy`.
+
+| | c69290e7 | ad95dd02 | ad95dd02 with `SENNIT_ENCRYPT=0` |
+|---|---|---|---|
+| `clean`, s | 0.715 (0.597-0.719) | 1.11 (1.09-1.16) | 0.684 (0.681-0.689) |
+| `lossy`, s | 0.350 (0.314-0.419) | 0.462 (0.433-0.496) | 0.383 (0.347-0.388) |
+| `sennit bench latency`, 8 bytes in shared memory, µs | 0.31 (0.27-0.38) | 0.37 (0.35-0.39) | |

@@ -316,3 +316,7 @@ A model that had changed none of these compared each with its form at 06e6643e, 
 
 `top_blames_finished_ranks` failed under load. Beyond its original check, it demanded that the slow machine is named in the trial too, and not only in the control. It now has the original's two assertions, and demands ten views.
 So it **demands less** than it did, and what that run showed is among the known issues. It was not traced. Nobody else has checked this change.
+
+## A lost message that was planted and not found
+
+The trial `storm` once missed the plant "a confirmed message is lost", with no violation in its true record. That record was not kept. By reading, the plant removed only receives that had named the message. The judge also counts one that lies whole in a killed receiver's buffer, so such a message was not lost at all. The plant now removes that receive too. The judge is unchanged.

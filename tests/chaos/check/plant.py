@@ -53,8 +53,12 @@ def change(kind, fields, **values):
 def lose(kind):
     def plant(record):
         sender, index = some(record, kind, ok=True)
+        ident = sender.number << 32 | index
         for life in record.lives:
-            life.rows.kind[life.where(RECEIVE, value=sender.number << 32 | index)] = NONE
+            life.rows.kind[life.where(RECEIVE, value=ident)] = NONE
+            for pending in life.where(RECEIVE, ends=0):  # A killed receiver may have had it only in its buffer.
+                if life.file["slots"][life.rows.slot[pending]][:8].view("i8")[0] == ident:
+                    life.rows.kind[pending] = NONE
 
     return plant
 
