@@ -320,3 +320,12 @@ So it **demands less** than it did, and what that run showed is among the known 
 ## A lost message that was planted and not found
 
 The trial `storm` once missed the plant "a confirmed message is lost", with no violation in its true record. That record was not kept. By reading, the plant removed only receives that had named the message. The judge also counts one that lies whole in a killed receiver's buffer, so such a message was not lost at all. The plant now removes that receive too. The judge is unchanged.
+
+## Ports that are still weaker than their checks
+
+A model that had not written them found these. The testers' own checks of the first two pass on 0884e05c.
+
+- `later_spare_is_never_told` allows about 200 flushes in place of two, and has no control.
+- `room_to_grow_refuses_whole_disks` lacks its crash and its control.
+- `silent_team_holds_up_first_flush` times a restore, and not a flush.
+- `saves_in_other_order_hang` and `open_mpi_4_huge_accumulate_overruns` have no control.

@@ -33,7 +33,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [stalled_disk_blocks_flush](stalled_disk_blocks_flush.md) | open | Some calls wait for as long as a disk stalls |
 | [later_spare_is_never_told](later_spare_is_never_told.md) | fixed | A spare that came after the first write was never told of a version |
 | [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | partly fixed | A job with room to grow was refused a version, on all the disks that it ever had |
-| [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | fixed | Another team's silent rank held a first restore or save up for 17 s |
+| [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | partly fixed | Another team's silent rank held a first restore or save up for 17 s |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
 | [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | A job of another shape restores less than its program may think |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |

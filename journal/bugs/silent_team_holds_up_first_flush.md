@@ -6,4 +6,6 @@
 
 **Fix.** A question to a member ends once the job has lost that member. The wait until then remains, since its disk may have the latest version.
 
-**Test.** The scenario of this name.
+**What remains.** An epoch's first flush still took 9, 9 and 12 s on a loaded machine, where c69290e7 did not wait.
+
+**Test.** The scenario of this name times a restore. The tester's check timed a flush, which no test does yet.

@@ -239,7 +239,7 @@ static const sennit::test::Scenarios kTable{
       has + team-1
     )sh"},
     {.name = "saves_in_other_order_hang", .cases = {"barrier", "other"}, .seconds = 10, .script = R"sh(
-      logged job 40 -n 2 --keep-going -- $python $here/on_disks.py a 00 1 disagree $1
+      logged job 20 -n 2 --keep-going -- $python $here/on_disks.py a 00 1 disagree $1
       holds $? '<' 124
       has 2 InvalidArgument
     )sh"},
