@@ -194,7 +194,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [run_reads_padded_numbers_as_octal](run_reads_padded_numbers_as_octal.md) | fixed | `sennit run` read `--node-rank 012` as 10 |
 | [run_reports_bystanders_status](run_reports_bystanders_status.md) | fixed | `sennit run` gave a bystander's status |
 | [run_takes_bad_numbers](run_takes_bad_numbers.md) | fixed | `sennit run` read `+010` as 8, and took `--restart -1` and `--grace nan` |
-| [saves_in_other_order_hang](saves_in_other_order_hang.md) | fixed | Ranks that disagree about a save hang |
+| [saves_in_other_order_hang](saves_in_other_order_hang.md) | open | Ranks that disagree about a save hang |
 | [short_outage_stops_whole_machine](short_outage_stops_whole_machine.md) | fixed | An outage of a second stopped all large messages to a machine |
 | [second_top_calls_ranks_silent](second_top_calls_ranks_silent.md) | fixed | Two `sennit top`s made each other call every rank silent |
 | [setting_with_extra_word_is_ignored](setting_with_extra_word_is_ignored.md) | fixed | `SENNIT_PORT_RANGE` and `SENNIT_KEY_FILE` were silently ignored |

@@ -4,10 +4,10 @@ An independent test of c69290e7, made by a model, found it. One rank saved while
 
 **Cause.** After its first use, a checkpoint has its own group, so the calls never meet.
 
-**Fix.** Every save and restore begins with a call of the world, as the header has always said. It carries the checkpoint's name, and fails against any other call. Threads may still save different checkpoints in any order, as in `first_saves_share_mark`. So if only the names differ, the ranks have a peer timeout to come to the same checkpoint, and then all get `invalid_argument`.
+**A fix that was undone.** From b2052726 to 4cfc3f45, every save and restore began with an all-reduce of the world that carried the checkpoint's name. If only the names differed, the ranks had a peer timeout to come to the same checkpoint, since threads may save in any order. The hang became `invalid_argument`, though once on only one of two ranks.
 
-**Test.** The scenario of this name.
+It broke correct programs, as an independent test by a model showed. A last save failed after Ctrl-C had aborted the world, which took two more fixes. A thread that was over a peer timeout late was refused. And no thread could save while another made calls of the world. Those are worse than the hang of a wrong program.
 
-**Cost.** One more all-reduce of 16 bytes in each save and restore. A thread can no longer save while another makes calls of the world.
+**State.** It is open. A rank that waits in another call looks just like one whose other thread will still come to the save, so any limit refuses some correct program.
 
-An independent test of 22681cf7, made by a model, found two more costs. A last save failed after Ctrl-C had aborted the world. A save now goes on after the world has failed, as `save_after_ctrl_c_fails` shows. After a disagreement there, the others have a peer timeout to come to it. And a thread that is over a peer timeout late looks like a call that will never come, so `slow_thread_fails_other_checkpoints` is expected to fail.
+**Tests.** The scenario of this name is an expected failure. `save_after_ctrl_c_fails` and `slow_thread_fails_other_checkpoints` guard against the undone fix.

@@ -28,9 +28,6 @@ using namespace checkpoint;
 
 namespace {
 
-/// Its identity keeps a program's own `all_reduce` from matching `Epoch::call_roll`.
-constexpr ElementType kRollCall{DataType::u64, sizeof(std::uint64_t), 0x726f6c6c};
-
 Placement placement_of(Job& job, const Ledger& ledger, int copies) {
   std::vector<Address> addresses(job.size());
   for (int rank = 0; rank < job.size(); ++rank)
@@ -93,36 +90,6 @@ class Epoch {
     throw;
   }
 
-  /// Makes a save or restore a call of the world too, so that it fails if another rank makes a different call there.
-  /// Threads may come to different checkpoints in any order, so a rank that names another has a peer timeout to follow.
-  void call_roll(Job& job, const Store& store, const OnWait& on_wait) {
-    std::array<std::uint64_t, 2> names{store.name_hash(), ~store.name_hash()};
-    const Values values(names.data(), names.size(), kRollCall);
-    bool is_own_failure = false;
-    const auto look = [&] {
-      is_own_failure = true;
-      InOnWait::call(on_wait);
-      group_.check();
-      is_own_failure = false;
-    };
-    try {
-      group_.check();
-      collectives::Runtime::run_in(job.world(), {Collective::Kind::all_reduce, values, values, ReduceOp::max}, look);
-    } catch (const Error& error) {
-      // A last save must still work after Ctrl-C has aborted the world. Our group finds a peer's failure by itself.
-      if (error.code() == Errc::invalid_argument)
-        disagreement_.emplace(error, deadline_after(now(), job.settings().peer_timeout));
-      if (!is_own_failure) return;
-      give_up();
-      throw;
-    } catch (...) {
-      give_up();
-      throw;
-    }
-    if (names[0] != ~names[1] && !all_follow(job.settings().peer_timeout, on_wait))
-      throw different_checkpoints(seat.rank, store);
-  }
-
   /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
   void give_up() {
     group_.abort();
@@ -183,40 +150,17 @@ class Epoch {
   std::unique_ptr<BackgroundWriter> writer;  ///< It exists from the first save or flush of a checkpoint with a folder.
 
  private:
-  bool all_follow(Duration timeout, const OnWait& on_wait) {
-    const Time began = now();
-    try {
-      collectives::Runtime::run_in(group_, {}, [&] {
-        InOnWait::call(on_wait);
-        if (now() - began >= timeout) group_.abort();
-      });
-      return true;
-    } catch (const Error& error) {
-      give_up();
-      // Another rank's time may have run out a little sooner, and that rank have exited.
-      if ((error.code() != Errc::canceled && dynamic_cast<const PeerFailed*>(&error) == nullptr) ||
-          now() - began < timeout / 2)
-        throw;
-      return false;
-    }
-  }
-
   void await_collectives(const OnWait& on_wait) {
     for (Request& request : requests_) {
       Status status;
-      while ((status = request.wait(on_wait || disagreement_ ? kOnWaitPeriod : kForever).status) == Errc::timed_out) {
+      while ((status = request.wait(on_wait ? kOnWaitPeriod : kForever).status) == Errc::timed_out)
         InOnWait::call(on_wait);
-        if (disagreement_ && now() >= disagreement_->second) break;
-      }
-      if (const auto before = std::exchange(disagreement_, {}); before && !status.ok()) throw Error(before->first);
       if (!status.ok()) group_.check();
       status.check();
     }
     requests_.clear();
   }
 
-  /// Why `call_roll` has failed, and until when the others may still come: their own call may have been interrupted.
-  std::optional<std::pair<Error, Time>> disagreement_;
   std::uint64_t lender_count_ = 0;
   std::vector<Lender> lenders_;
   OnWait while_borrowing_;  ///< It is valid during the call that has last used `borrow`.
@@ -244,17 +188,16 @@ struct Checkpoint::State {
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
-    if (!follow_job(on_wait)) epoch->call_roll(job, store, on_wait);
+    follow_job(on_wait);
     return *epoch;
   }
 
-  /// Returns whether it has had to make `epoch`, which is a call of the job's world.
-  bool follow_job(const OnWait& on_wait) {
+  /// Makes `epoch` if need be, which is a call of the job's world.
+  void follow_job(const OnWait& on_wait) {
     throw_if_alone_and_revoked();
     std::erase_if(abandoned, [](const auto& writer) { return writer->has_ended(); });
-    if (epoch && epoch->seat.placement.leaving() == job.leaving()) return false;
+    if (epoch && epoch->seat.placement.leaving() == job.leaving()) return;
     epoch.emplace(job, job.dropped_ranks(), placement_of(job, store.ledger(), copies), abandoned, on_wait);
-    return true;
   }
 
   /// The collectives of one rank never fail, but its folder may have passed to a successor.

@@ -107,17 +107,13 @@ bool Procedure::end_opening() {
   return !done_;
 }
 
-Error different_checkpoints(Rank rank, const Store& store) {
-  return {Errc::invalid_argument,
-          fmt::format("rank {} saves or restores {} while another rank uses one of another name: all ranks must use "
-                      "their checkpoints in the same order",
-                      rank, store.title())};
-}
-
 void Procedure::check_name() {
   if (names_differ()) {
-    refusal_ = different_checkpoints(seat_.rank, store_);
-    finish();
+    refuse(Errc::invalid_argument,
+           fmt::format(
+               "rank {} saves or restores {} while another rank uses one of another name: all ranks must use their "
+               "checkpoints in the same order",
+               seat_.rank, store_.title()));
   } else if (opening_.name_fault == static_cast<std::uint64_t>(NameFault::too_many)) {
     refuse(Errc::out_of_resources,
            fmt::format("a job can use at most {} checkpoints at once: destroy some, or put more buffers into each",

@@ -31,9 +31,6 @@ struct Seat {
 /// Starts a collective on a group of all ranks that nothing else uses, and returns at once.
 using StartCollective = std::function<void(const Collective&)>;
 
-/// The error of a rank that uses this store while another rank uses a different one.
-Error different_checkpoints(Rank rank, const Store& store);
-
 class Procedure {
  public:
   Procedure(const Procedure&) = delete;

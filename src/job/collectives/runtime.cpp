@@ -239,10 +239,6 @@ void Runtime::leave(const Group& group) {
   state->runtime->abort(state->communicator, Errc::peer_closed);
 }
 
-void Runtime::run_in(Group& group, const Collective& collective, const OnWait& on_wait) {
-  group.state()->run(collective, {}, on_wait);
-}
-
 Group Runtime::duplicate(Group& group, const OnWait& on_wait) {
   const auto parent = group.state();
   Lock lock = parent->runtime->enter();

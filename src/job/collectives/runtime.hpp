@@ -63,8 +63,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void abort(Communicator& group, Errc code = Errc::canceled);
   /// Aborts a group that this rank leaves for good. The others get `peer_closed`, as if its job had ended first.
   static void leave(const Group& group);
-  /// As `Group::run`, with the `on_wait` of `run`.
-  static void run_in(Group& group, const Collective& collective, const OnWait& on_wait);
   /// Splits all members off into a new group. If the call is aborted, so is that: the others may have it already.
   static Group duplicate(Group& group, const OnWait& on_wait);
   void fail(Communicator& group, const Failure& failure);

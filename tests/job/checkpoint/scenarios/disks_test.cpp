@@ -238,7 +238,11 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams
       has + team-1
     )sh"},
-    {.name = "saves_in_other_order_hang", .cases = {"barrier", "other"}, .seconds = 10, .script = R"sh(
+    {.name = "saves_in_other_order_hang",
+     .cases = {"barrier", "other"},
+     .seconds = 20,
+     .open = "No error comes",
+     .script = R"sh(
       logged job 20 -n 2 --keep-going -- $python $here/on_disks.py a 00 1 disagree $1
       holds $? '<' 124
       has 2 InvalidArgument
@@ -250,7 +254,7 @@ static const sennit::test::Scenarios kTable{
         if job.rank == 0: job.world.abort()
         assert checkpoint.save(step=2) == 2'
     )sh"},
-    {.name = "slow_thread_fails_other_checkpoints", .seconds = 15, .open = "The saves are refused", .script = R"sh(
+    {.name = "slow_thread_fails_other_checkpoints", .seconds = 15, .script = R"sh(
       trial() { logged must job 60 -n 2 -- $python -c 'if True:
         import concurrent.futures, sys, time, sennit
         job = sennit.join(); both = [sennit.Checkpoint(job, name=name) for name in "ab"]; [each.restore() for each in both]
