@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import queue
 import threading
@@ -62,8 +63,8 @@ class Completer:
     def __init__(self) -> None:
         self._arrivals: queue.SimpleQueue[_Entry | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._run, name="sennit-futures", daemon=True)
-        self._unstarted = threading.Lock()  # Taken for good by whoever starts the thread.
-        self._stopping = False
+        self._starting = threading.Lock()
+        self._is_needed = self._stopping = False
         self._callbacks = _Callbacks()
 
     def is_current_thread(self) -> bool:
@@ -71,9 +72,11 @@ class Completer:
 
     def add(self, operation: Operation, report: Callable[[], None] | None = None) -> None:
         """Calls `report` once the operation has ended. A finalizer may call this, so it never blocks on a lock."""
+        if not self._is_needed:
+            # `Thread.start` breaks if a signal's handler raises within it, and only the main thread runs those.
+            _thread.start_new_thread(self._start, ())
+            self._is_needed = True
         self._arrivals.put(_Entry(operation, report, time.monotonic() + operation.timeout))
-        if self._unstarted.acquire(blocking=False):
-            self._thread.start()
 
     def stop_when_idle(self) -> None:
         self._arrivals.put(None)
@@ -83,8 +86,14 @@ class Completer:
         process."""
         self._stopping = True
         self.stop_when_idle()
-        if self._thread.is_alive() and not self.is_current_thread():
+        if self._is_needed and not self.is_current_thread():
+            self._start()
             self._thread.join()
+
+    def _start(self) -> None:
+        with self._starting:
+            if self._thread.ident is None:
+                self._thread.start()
 
     def _run(self) -> None:
         pending: list[_Entry] = []

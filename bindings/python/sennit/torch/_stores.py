@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import itertools
 import threading
@@ -57,7 +58,8 @@ class JobStore(_SharedStore):
         self._tickets = itertools.count()
         self._table = _Table()
         if job.rank == 0:
-            threading.Thread(target=self._serve, name="sennit-store", daemon=True).start()
+            # As in `Completer.add`, no signal's handler may run within `start`.
+            _thread.start_new_thread(threading.Thread(target=self._serve, name="sennit-store", daemon=True).start, ())
 
     def set(self, key: str, value: Any) -> None:
         self._ask("set", key, _bytes_of(value))

@@ -41,6 +41,11 @@ END
       ranks 200 2 ../ddp.py && ranks 200 1 ../signals.py
     )sh"},
 
+    {.name = "signal_breaks_first_future", .versions = {kDebian, kLatestTorch}, .script = R"sh(
+      . "$here/torch.sh"
+      ranks 200 1 ../first_future.py
+    )sh"},
+
     {.name = "waits_end_with_the_true_reason", .versions = {kLatestTorch}, .seconds = 30, .script = R"sh(
       . "$here/torch.sh"
       trial() { logged job 100 -n 3 --keep-going -- "$python" "$here/../waits.py" "${@:2}"; has $1 '^ok '; }
