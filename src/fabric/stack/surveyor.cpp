@@ -109,11 +109,11 @@ void Surveyor::for_each_rank(const observe::SurveyDesk::Visit& visit) const {
 }
 
 // The collectives have an endpoint of their own, which is part of the same rank.
-wire::RankSample Surveyor::sample(Duration lag, Time now) const {
+wire::RankSample Surveyor::sample(Duration lag, Time now) {
   const Duration away = lag - stack_.peers().domain().progress.idle_between(now - lag, now);
   wire::RankSample sample{.rank = launcher_rank().value_or(wire::RankSample::kUnknownRank),
-                          .is_waiting = !ProgressThread::is_current() && away < kPromptRead,
-                          .is_starved = lag >= kStarvedRead};
+                          .is_waiting = !ProgressThread::is_current() && away < kPromptRead};
+  std::uint64_t messages = 0;
   std::size_t others = 0;
   std::vector<Wait> waits;
   Duration open_age = kForever;
@@ -122,6 +122,7 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
     if (stack != &stack_ && others < sample.other_ports.size())
       sample.other_ports[others++] = stack->port().address().port;
     const Statistics& statistics = stack->statistics();
+    messages += statistics.messages_sent + statistics.messages_received;
     sample.bytes_sent += statistics.bytes_sent;
     sample.bytes_received += statistics.bytes_received;
     sample.shm_bytes_sent += statistics.shm_bytes_sent;
@@ -132,6 +133,8 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) const {
     if (stack == &stack_ || sample.rtt_us == 0) sample.rtt_us = static_cast<std::uint32_t>(gauges.rtt_us);
     add_waits(*stack, now, waits, open_age);
   }
+  // A rank that is at rest has had nothing to catch up on, however late it has woken.
+  sample.is_starved = std::exchange(messages_, messages) != messages && lag >= kStarvedRead;
   name_awaited_peers(std::move(waits), open_age, sample);
   return sample;
 }

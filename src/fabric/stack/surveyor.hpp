@@ -27,12 +27,13 @@ class Surveyor {
   Secret key() const;
   observe::SurveyDesk& desk();
   void for_each_rank(const observe::SurveyDesk::Visit& visit) const;
-  wire::RankSample sample(Duration lag, Time now) const;
+  wire::RankSample sample(Duration lag, Time now);
 
   Stack& stack_;
   std::shared_ptr<const MachineMemory> memory_;
   std::unique_ptr<observe::SampleBoard> own_board_;  ///< Where no memory can be shared.
   std::optional<observe::SurveyDesk> desk_;
+  std::uint64_t messages_ = 0;  ///< How many the rank had sent and received at its last sample.
 };
 
 }  // namespace sennit::fabric

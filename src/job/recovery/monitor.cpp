@@ -84,9 +84,9 @@ void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
 }
 
-bool Monitor::has_outlived_root() {
+ContactPoints::Root Monitor::root() {
   const std::scoped_lock lock(mutex_);
-  return contact_points_->has_outlived_root();
+  return contact_points_->root();
 }
 
 std::optional<Refusal> Monitor::refusal() {

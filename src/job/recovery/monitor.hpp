@@ -82,7 +82,7 @@ class Monitor {
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();
-  bool has_outlived_root();
+  ContactPoints::Root root();
   std::optional<bootstrap::Refusal> refusal();
 
  private:

@@ -20,6 +20,7 @@ namespace {
 using membership::Membership;
 using membership::View;
 using membership::Wish;
+using Root = ContactPoints::Root;
 using Standing = Membership::Standing;
 
 /// Ends a wait for the bootstrap server, when the job has been found without it.
@@ -186,13 +187,15 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
     throw_unless_needed();
     give_up_dead_job();
     if (job_.root.ip == Address{}.ip && !unresolved_root(job_.launch.root)) throw StartOver();
+    const Root root = monitor_.root();
     const std::string what =
         job_.rank == 0
             ? fmt::format("the running job '{}' to answer at {}; to begin it, give `sennit run --begin` or {}=1",
                           job_.launch.name, job_.launch.root, kBeginVariable)
-            : fmt::format("the job '{}' of at most {} ranks to start, or to answer at {} (this is the spare rank {})",
-                          job_.launch.name, job_.size, job_.launch.root, job_.rank);
-    if (now() >= wait.deadline() && monitor_.has_outlived_root()) leave_untold();
+            : fmt::format("the job '{}' of at most {} ranks to start{} at {} (this is the spare rank {})",
+                          job_.launch.name, job_.size, root == Root::answers ? "" : ", or to answer", job_.launch.root,
+                          job_.rank);
+    if (now() >= wait.deadline() && (root == Root::silent || root == Root::closed)) leave_untold();
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
@@ -281,14 +284,20 @@ Time Survival::await_admission(const JoinWait& wait) {
 
 // If others were left, they would agree on a new view and refer us to that.
 void Survival::give_up_dead_job() {
-  if (!monitor_.wait_until(&Membership::introducers_have_exited, now())) return found_dead_.reset();
+  // A spare that was never referred to a member knows the job only by its server.
+  const bool is_gone = monitor_.ask(&Membership::introducers_have_exited) ||
+                       (!monitor_.ask(&Membership::has_introducers) && monitor_.root() == Root::closed);
+  if (!is_gone) return found_dead_.reset();
   if (!found_dead_) found_dead_ = now();
   if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
   const bool is_first_start = !is_restart_ && !job_.launch.says_restart && job_.rank < job_.launch.founders();
   if (job_.launch.follows_other_jobs && is_first_start) throw StartOver();
   const auto has_missed_end = [](const Membership& each) { return !each.view() || !each.has_seen_job_fail(); };
   if (job_.rank >= job_.launch.founders() && !is_restart_ && monitor_.ask(has_missed_end)) leave_untold();
-  throw Error(Errc::written_off, "cannot join the job: its members have all exited, so it must be started anew");
+  // The others can finish without a rank that has died inside `finish`.
+  throw Error(
+      Errc::written_off,
+      "cannot join the job: its members have all exited, so it has finished or failed; their statuses show which");
 }
 
 // The members' own launchers tell how the job has ended.

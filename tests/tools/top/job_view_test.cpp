@@ -163,6 +163,18 @@ TEST(Top, BlamesAStarvedRankOnlyForWantOfAnotherCause) {
   }
 }
 
+TEST(Top, BlamesNoStarvedRankOfAFarmThatWaitsForABusyOne) {
+  for (const auto& [busy, slowest] : {std::pair(-1, "10.0.0.0."), {21, "10.0.0.5."}}) {
+    Watched job(8, 4);
+    job.behaviour = [&](int rank) {
+      if (rank == 0) return RankSample{.is_waiting = 1, .may_wait_for_anybody = 1, .is_starved = 1};
+      return RankSample{.is_waiting = rank != busy, .waits_for = job.address_of(0)};
+    };
+    job.run(16);
+    EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr(std::string("The slowest machine is ") + slowest));
+  }
+}
+
 TEST(Top, NamesNobodyIfAllCompute) {
   Watched job(8, 4);
   job.run(16);

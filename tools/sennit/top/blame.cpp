@@ -8,6 +8,8 @@ namespace {
 
 /// The two ends of a transfer, or twice a rank that is not waiting.
 using Cause = std::array<Address, 2>;
+/// The cause of a wait for any peer. It adds no blame, since each busy rank has its own.
+constexpr Cause kAnyBusyRank{};
 
 struct Rank;
 
@@ -78,6 +80,12 @@ std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& 
   for (const auto& [address, sample] : samples) ranks.push_back({address, sample});
   link(ranks);
   spread_causes(ranks);
+  const bool some_are_busy = std::ranges::any_of(
+      ranks, [&](const Rank& rank) { return rank.sample.is_waiting == 0 && !ended.contains(rank.address); });
+  for (Rank& rank : ranks) {
+    if (!rank.cause && rank.sample.may_wait_for_anybody != 0 && some_are_busy) rank.cause = kAnyBusyRank;
+  }
+  spread_causes(ranks);
   for (Rank& rank : ranks) {
     if (!rank.cause && rank.sample.is_starved != 0) rank.cause = {rank.address, rank.address};
   }
@@ -89,7 +97,7 @@ std::map<Address, Blame> share_blame(const std::map<Address, wire::RankSample>& 
     shares[rank.address].is_awaited = !rank.waiters.empty();
     const bool is_unneeded = rank.sample.is_waiting == 0 && rank.waiters.empty() &&
                              (!anybody_may_be_awaited || ended.contains(rank.address));
-    if (!rank.cause || is_unneeded) continue;
+    if (!rank.cause || rank.cause == kAnyBusyRank || is_unneeded) continue;
     for (const Address& end : *rank.cause) shares[end].share += 0.5 / double(ranks.size());
   }
   return shares;

@@ -6,7 +6,8 @@
 //
 // Programs post receives early, so ranks often seem to wait for each other. Such a ring keeps no blame. Ranks whose
 // waits lead to neither cause blame a rank that was starved of a core, if they wait for one, and otherwise nobody.
-// A rank that is not waiting gets no blame if nobody can be waiting for it.
+// A wait for any peer leads to every rank that is not waiting. Such a rank gets no blame if nobody can be waiting for
+// it.
 #pragma once
 
 #include <map>

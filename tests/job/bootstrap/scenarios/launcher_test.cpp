@@ -16,9 +16,9 @@ static const sennit::test::Scenarios kTable{
     // SIGKILL by name or command line reaches the guard as well as the launcher. The ranks must end all the same.
     {.name = "ranks_outlive_launcher_and_guard", .cases = {"launcher", "both"}, .script = R"sh(
       "$sennit" run -n 2 -- sleep 60 &
-      sleep 1
+      both_run() { (($(pgrep -cP $1 -x sleep) == 2)); }
+      control within 30 both_run $!
       ranks=$(pgrep -P $! -x sleep)
-      control is "$(wc -w <<<"$ranks")" 2
       [[ $1 == launcher ]] || matched=$(pgrep -P $! -f 'sennit run')
       kill -KILL $! $matched
       sleep 3

@@ -50,6 +50,28 @@ END
       must await 30 3 ^recovered
     )sh";
 
+static const std::string kShortJob = R"sh(
+  lab 3
+  start() {  # HOST TIMEOUT
+    netlab on $1 mount -t tmpfs tmpfs /var/tmp
+    netlab on $1 timeout 140 "$sennit" run -n 3 --start-with 2 --nodes 3 --node-rank $1 --root h0:7000 --begin -- \
+      sh -c "echo \$\$ >pid$1; exec finishes_in_epoch 0 $2" >>"$log" 2>&1 &
+    launchers+=($!)
+  }
+)sh";
+
+static const std::string kAbsentSpare = kShortJob + R"sh(
+  export SENNIT_PROVIDERS=shm,${2:-udp}
+  start 0; start 2
+  control await 60 1 'to start at h0.*spare rank 2'
+  if [[ $1 == cut ]]; then netlab cut 2; else netlab on 2 kill -STOP $(<pid2); fi
+  start 1; sleep 3; control await 30 2 ^finished
+  netlab heal; netlab on 2 kill -CONT $(<pid2)
+  SECONDS=0
+  for launcher in "${launchers[@]}"; do must wait $launcher; done
+  has 2 ^finished; holds $SECONDS '<' 90
+)sh";
+
 static const sennit::test::Scenarios kTable{
     // Machine 0 has all three members. The spares are cut off so many seconds before they would be admitted.
     {.name = "dead_spares_outvote_the_job", .cases = {"0", "3"}, .seconds = 15, .script = R"sh(
@@ -76,21 +98,38 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The spare is away from before the job starts until it has finished.
-    {.name = "spare_without_view_fails_finished_job", .cases = {"pause", "cut"}, .seconds = 45, .script = R"sh(
+    {.name = "spare_without_view_fails_finished_job", .cases = {"pause"}, .seconds = 25, .script = kAbsentSpare},
+    {.name = "cut_off_spare_waits_out_join", .cases = {"cut", "cut tcp"}, .seconds = 25, .script = kAbsentSpare},
+    {.name = "unmet_spare_waits_out_join", .seconds = 30, .open = "its `join` times out", .script = kShortJob + R"sh(
+      control netlab cut 2
+      start 0; start 1; start 2 20
+      wait "${launchers[@]:0:2}"; control has 2 ^finished
+      netlab heal
+      must wait "${launchers[2]}"
+    )sh"},
+
+    // Rank 2 is stopped inside `finish`, and killed once the others have called that too.
+    {.name = "restart_calls_finished_job_failed", .seconds = 45, .script = R"sh(
+      cat >rank.py <<'END'
+import os, time, sennit
+job = sennit.join(survive=True)
+os.write(1, f"pid {job.rank} {os.getpid()}\n".encode())
+while job.rank != 2 and not os.path.exists("go"):
+    time.sleep(0.01)
+try:
+    job.finish()
+except sennit.PeerFailed:
+    job.recover()
+    job.finish()
+os.write(1, f"rank {job.rank} has finished\n".encode())
+END
       lab 3
-      start() {
-        netlab on $1 mount -t tmpfs tmpfs /var/tmp
-        netlab on $1 timeout 140 "$sennit" run -n 3 --start-with 2 --nodes 3 --node-rank $1 --root h0:7000 --begin -- \
-          sh -c "echo \$\$ >pid$1; exec finishes_in_epoch 0 40" >>"$log" 2>&1 &
-        launchers+=($!)
-      }
-      start 0; start 2
-      control within 30 test -s pid2; sleep 2
-      if [[ $1 == cut ]]; then netlab cut 2; else netlab on 2 kill -STOP $(<pid2); fi
-      start 1; sleep 3
-      netlab heal; netlab on 2 kill -CONT $(<pid2)
-      for launcher in "${launchers[@]}"; do must wait $launcher; done
-      has 2 ^finished
+      machines 3 7000 200 -n 3 --restart 1 -- "$python" rank.py >>"$log" 2>&1
+      control await 60 3 ^pid
+      sleep 2; netlab on 2 kill -STOP $(pid_of 2); touch go
+      sleep 2; netlab on 2 kill -KILL $(pid_of 2)
+      must wait "${launchers[0]}"; must wait "${launchers[1]}"; wait "${launchers[2]}"
+      has 0 'started anew'; has 1 '^rank 2 has finished|cannot join the job: .*has finished'
     )sh"},
 
     // A new IPv6 address cannot be bound until the kernel has looked for duplicates.

@@ -9,7 +9,7 @@ static const sennit::test::Scenarios kTable{
       machines 4 7000 60 -n 8 --providers shm,$1 -- sh -c \
         'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 2 ? 200 : 0))'
       sees_all() { logged netlab on 1 sennit top --once --job 'my night'; (($(count '^my night: 8 ranks on 4 machines') == 1)); }
-      must within 30 sees_all
+      source "$here/views.sh"; must after_start sees_all
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
@@ -19,7 +19,7 @@ static const sennit::test::Scenarios kTable{
       machines 3 7000 60 -n 48 -- taskset -c "$(taskset -cp $$ | grep -oE '[0-9]+$')" sh -c \
         'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 2 ? 20000 : 0))'
       sees_all() { logged netlab on 1 sennit top --once --job night; (($(count '^night: 48 ranks on 3 machines') == 1)); }
-      must within 30 sees_all
+      source "$here/views.sh"; must after_start sees_all
       has 1 "^$(netlab addr 2) .* [0-4]?[0-9]% +[0-9]+%"
       has 2 "^($(netlab addr 0)|$(netlab addr 1)) .* ([89][0-9]|100)% +[0-9]+%"
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
@@ -86,7 +86,7 @@ END
       lab 3 clean
       machines 3 7000 60 -n 6 --begin -- stepping_teams
       sees_all() { logged netlab on 0 sennit top --once --job farm; (($(count '^farm: 6 ranks on 3 machines') == 1)); }
-      must within 30 sees_all
+      source "$here/views.sh"; must after_start sees_all
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
       has 2 "%  $(netlab addr 2)\$"
     )sh"},
@@ -100,6 +100,16 @@ END
     {.name = "top_is_misled_by_standing_receive", .seconds = 10, .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper any
+      has 1 'No machine stands out'
+    )sh"},
+
+    // The second rank reads most calls late, and has nothing to do.
+    {.name = "top_blames_resting_rank", .seconds = 15, .script = R"sh(
+      source "$here/views.sh"
+      view_of 3 3 beside_sleeper named
+      rank=$(netlab on 1 pgrep -x beside_sleeper)
+      netlab on 1 sh -c "while kill -STOP $rank; do sleep 0.1; kill -CONT $rank; sleep 0.02; done" &
+      control within 30 sees '3 ranks on 3 machines'; control kill -0 $!
       has 1 'No machine stands out'
     )sh"},
 
