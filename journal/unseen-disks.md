@@ -33,7 +33,7 @@ A restore can go only by the bytes on the disks that it reaches, and by its own 
 
 Telling them apart takes a record outside the job, or an option by which the user says that a version is expected.
 
-A second history that has reached the first one's number could be noticed, but only with a new stored format, in which each job records its ancestors. That was not built. The later history is what the last `flush` made durable, so restoring it keeps the promise.
+A history that began afresh [is noticed whatever its number](bugs/longer_history_hides_earlier_one.md). A branch from an older version is noticed only while its number is lower.
 
 ## Berths
 

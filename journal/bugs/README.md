@@ -36,7 +36,12 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | partly fixed | A job with room to grow was refused a version, on all the disks that it ever had |
 | [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | partly fixed | Another team's silent rank held a first restore or save up for 17 s |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
-| [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | A job of another shape restores less than its program may think |
+| [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | The further ranks of a larger job restore nothing |
+| [further_teams_are_not_restored](further_teams_are_not_restored.md) | partly fixed | A job with fewer teams left the others' work out, with no error |
+| [verify_passes_folder_without_a_team](verify_passes_folder_without_a_team.md) | fixed | `verify` passed a copy that lacked a whole team |
+| [longer_history_hides_earlier_one](longer_history_hides_earlier_one.md) | partly fixed | A second history removed the first, once it had reached its number |
+| [successors_restore_throws_after_filling](successors_restore_throws_after_filling.md) | partly fixed | A successor's restore threw after it had filled the buffers |
+| [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
 | [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | partly fixed | `verify` passed folders with links, which no job restores |
 | [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |

@@ -1,6 +1,6 @@
-# A job of another shape restores less than its program may think
+# The further ranks of a larger job restore nothing
 
-**Found by** an independent reading of c69290e7's documents, made by a model. In a larger job, `restore` succeeds on the further ranks and leaves their buffers unchanged. A job with fewer teams leaves the other teams' folders unread.
+**Found by** an independent reading of c69290e7's documents, made by a model. In a larger job, `restore` succeeds on the further ranks and leaves their buffers unchanged.
 
 **Why it stays.** The guide's recipe for growing relies on the first. Its added ranks pass buffers, never look at `part`, and keep their first values. A program that forgets those ranks makes exactly the same calls, so no rule can refuse one and not the other. Only Fortran can tell, by its optional argument, and does refuse.
 
@@ -8,6 +8,9 @@
 |---|---|
 | Give the further ranks part 0. | The recipe would count that rank's work twice. |
 | Make the result false there. | The ranks would take different branches, and those that start afresh may make collectives. |
-| Refuse a folder with more teams. | Teams may form hours later from spares, and a job that only reads the first team's result is legal. Nothing in those folders is changed or removed. |
+| Refuse only a restore from disk. | The same recipe with a folder, run again with all its machines, makes that call. So does a job that has grown, and then lost its memory. |
+| Refuse only if the rank has passed buffers. | The recipe passes them. In C++ and C nothing shows whether a caller reads `part`. |
 
-**Tests.** `further_ranks_restore_nothing` and `further_teams_are_not_restored`, which are expected to fail.
+In Python the further ranks get no values, so `restored["step"]` raises `KeyError`. Only a program that supplies a default goes on.
+
+**Tests.** `further_ranks_restore_nothing` is expected to fail. Its twin is the recipe in [the guide](../../docs/growing.md#growing-and-leaving), which the tests of the documents run.

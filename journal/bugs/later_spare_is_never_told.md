@@ -8,4 +8,4 @@
 
 **Test.** The scenario of this name.
 
-**A cost of the marks,** which the same test found: `verify` fails on one team's own disk for the other teams' marks, and a spare's mark outranks a backup that is put back on the members' disks alone. A restore sees the same, and ignoring a bare mark would hide the loss of all members' disks. So the guide now says to verify the disks together, and to clear all machines before going back.
+The marks have [a cost for backups](marks_break_backups.md).

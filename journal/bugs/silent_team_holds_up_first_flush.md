@@ -8,4 +8,4 @@
 
 **What remains.** An epoch's first flush still took 9, 9 and 12 s on a loaded machine, where c69290e7 did not wait.
 
-**Test.** The scenario of this name times a restore. The tester's check timed a flush, which no test does yet.
+**Tests.** The scenario of this name times a flush, and the news of a teammate's crash during it. `silent_team_holds_up_first_restore` times a restore, and `first_flush_waits_for_silent_team` is the expected failure.

@@ -4,6 +4,6 @@
 
 **Cause.** The command follows links, since it must also read other users' folders.
 
-**Fix.** It fails for a link on the way to the latest version's files. It names a gap among the teams, but does not fail for that, since a team that never saves leaves the same gap.
+**Fix.** It fails for a link on the way to the latest version's files. The missing team has [a page of its own](verify_passes_folder_without_a_team.md).
 
 **Test.** `OnDisk.TheCommandFailsForLinksThatNoJobFollowsAndNamesAMissingTeam`.

@@ -45,6 +45,7 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
   };
   for (const std::string& typed : folders) {
     const Path folder = std::filesystem::canonical(typed);
+    if (!is_directory(folder)) continue;
     consider(folder);
     for (const std::string& name : files.list(folder)) {
       consider(folder / name);
@@ -122,14 +123,28 @@ Path link_towards(FileSystem& files, const Path& folder, const WriteId& id) {
   return link != paths.end() ? *link : Path();
 }
 
-/// A team that has never saved leaves a gap too, so that is no failure.
-void note_missing_teams(const std::map<std::string, Stored>& all) {
+/// Names the teams that have nothing stored, and returns whether none of them has left its sign. A mere gap may be that
+/// of a team which has never saved.
+bool has_all_teams(FileSystem& files, const std::vector<std::string>& named, const std::map<std::string, Stored>& all) {
   std::set<std::uint64_t> teams;
   for (const auto& [title, stored] : all) teams.insert(team_of_folder(title.substr(0, title.find('/'))).value_or(0));
   for (std::uint64_t next = 0; const std::uint64_t team : teams) {
     if (team != next) fmt::print("team {} has nothing stored there, and would begin afresh\n", next);
     next = team + 1;
   }
+  bool has_all = true;
+  const auto check = [&](const Path& path) {
+    const std::optional<std::uint64_t> team = team_of_sign(path.filename().string());
+    if (!team || teams.contains(*team)) return;
+    fmt::print("what team {} saved is missing; if that is meant, remove {}\n", *team, path.string());
+    has_all = false;
+  };
+  for (const Path path : named) {
+    check(path);
+    if (!is_directory(path)) continue;
+    for (const std::string& name : files.list(path)) check(path / name);
+  }
+  return has_all;
 }
 
 /// Returns whether a job with these disks would restore the latest version.
@@ -160,7 +175,12 @@ void add_action(CLI::App& parent, const char* name, const char* summary, bool ve
   const auto folders = std::make_shared<std::vector<std::string>>();
   app.add_option("folders", *folders, "The job's folder, or one for each machine's disk")
       ->required()
-      ->check(CLI::ExistingDirectory);
+      ->check(
+          [](const std::string& typed) {  // `FOLDER/*` names the teams' signs too.
+            return team_of_sign(Path(typed).filename().string()) ? CLI::ExistingPath(typed)
+                                                                 : CLI::ExistingDirectory(typed);
+          },
+          "DIR");
   app.callback([=] {
     KernelFileSystem files;
     const std::map<std::string, Stored> all = find_checkpoints(files, *folders);
@@ -170,7 +190,7 @@ void add_action(CLI::App& parent, const char* name, const char* summary, bool ve
       fmt::print("{}\n", title);
       verifies ? void(is_sound &= verify(files, stored)) : list(files, stored);
     }
-    note_missing_teams(all);
+    is_sound &= has_all_teams(files, *folders, all);
     if (verifies && !is_sound) throw CLI::RuntimeError(1);
   });
 }

@@ -182,6 +182,7 @@ struct Checkpoint::State {
     if (named.empty()) return;
     const std::uint32_t berth = store.ledger().team.berth;
     folder.emplace((berth == 0 ? named : named / folder_name_of_team(berth)) / folder_name_of(options.name));
+    if (const std::uint32_t count = store.ledger().team.count) folder->teams = {named, berth, count};
   }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
@@ -260,8 +261,7 @@ struct Checkpoint::State {
     if (!folder || epoch->writer) return std::nullopt;
     Takeover takeover(site(on_wait), store, buffers, read_clock(CLOCK_REALTIME).count());
     // A lone rank that has slept since its restore may not know yet that it has been written off.
-    if (store.ledger().team.may_get_successor && job.size() == 1 && epoch->is_whole && !epoch->has_saved)
-      takeover.yield_to_new_claims();
+    if (folder->teams && job.size() == 1 && epoch->is_whole && !epoch->has_saved) takeover.yield_to_new_claims();
     epoch->run(takeover, on_wait);
     const std::optional<Log> log = job.rank() == 0 ? std::optional(Log(job.settings())) : std::nullopt;
     if (takeover.spares_memory()) {
@@ -279,6 +279,14 @@ struct Checkpoint::State {
       epoch->give_up();
       throw;
     }
+  }
+
+  /// The team before may only be paused, and must not write after what this one has restored. If it has done so
+  /// already, the restore still counts, and the first save is refused.
+  void shut_out_predecessor(const OnWait& on_wait) try {
+    if (store.ledger().team.may_be_successor && folder->job == 0) start_writer({}, on_wait);
+  } catch (const Error& error) {
+    if (error.code() != Errc::invalid_argument) throw;
   }
 
   void offer() {
@@ -503,8 +511,7 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
   for (const std::string& warning : restore.warnings())
     Log(state_->job.settings()).write(LogLevel::warn, "{}", warning);
   if (!restored.from_disk) state_->resume_write(on_wait);
-  // The team before may only be paused, and must not write after what this one goes on from.
-  if (state_->store.ledger().team.may_be_successor && state_->folder->job == 0) state_->start_writer({}, on_wait);
+  state_->shut_out_predecessor(on_wait);
   return restored;
 } catch (const std::bad_alloc&) {
   state_->give_up();

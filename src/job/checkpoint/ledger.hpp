@@ -83,7 +83,7 @@ class Ledger {
   struct Team {
     std::uint32_t berth = 0;        ///< As in `membership::Team`.
     bool may_be_successor = false;  ///< Whether a team that is gone may have had that berth.
-    bool may_get_successor = false;
+    std::uint32_t count = 0;        ///< As in `Folder::Teams`, or 0 in a job without teams.
     Lenders* lenders = nullptr;
     std::shared_mutex lending;  ///< A writer's thread holds it while it uses `lenders`, since it may outlast the job.
   } team;

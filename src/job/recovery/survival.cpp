@@ -126,7 +126,8 @@ void Survival::join(const JoinWait& wait) {
   enter_epoch(view);
   if (view->is_elastic()) job_.ledger->team.berth = view->roster.team_of(slot_)->berth;
   job_.ledger->team.may_be_successor = std::cmp_not_equal(team(), job_.ledger->team.berth);
-  job_.ledger->team.may_get_successor = view->has_teams();
+  if (const std::uint32_t each = view->roster.team_size, first = job_.launch.founders(); each != 0)
+    job_.ledger->team.count = (first + each - 1) / each + (job_.launch.size - first) / each;
   if (!await_the_others(deadline, [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }

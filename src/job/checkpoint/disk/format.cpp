@@ -104,9 +104,11 @@ std::uint64_t Listing::latest_job() const {
 std::uint64_t Listing::version_forked_from(const WriteId& write) const {
   std::uint64_t highest = 0;
   for (const Entry& entry : entries) {
-    if (entry.commits() && entry.id.job < write.job) highest = std::max(highest, entry.id.version);
+    const bool is_unrelated = write.history() != 0 && entry.id.history() != write.history();
+    if (entry.commits() && entry.id.job < write.job && (is_unrelated || entry.id.version > write.version))
+      highest = std::max(highest, entry.id.version);
   }
-  return highest > write.version ? highest : 0;
+  return highest;
 }
 
 std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{}", team); }
@@ -114,6 +116,13 @@ std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{
 std::optional<std::uint64_t> team_of_folder(std::string_view name) {
   const std::uint64_t team = number_after(name, "team-");
   return name == folder_name_of_team(team) ? std::optional(team) : std::nullopt;
+}
+
+std::string sign_of_team(std::uint64_t team) { return fmt::format("team-{}.format-{}", team, kFormat); }
+
+std::optional<std::uint64_t> team_of_sign(std::string_view name) {
+  const std::uint64_t team = number_after(name, "team-");
+  return name == sign_of_team(team) ? std::optional(team) : std::nullopt;
 }
 
 std::string folder_name_of(std::string_view checkpoint_name) {

@@ -11,16 +11,21 @@ inline constexpr std::uint64_t kFormat = 1;
 /// The highest number of a job in a folder. Adding to it does not overflow.
 inline constexpr std::uint64_t kMostJob = UINT64_MAX - (std::uint64_t{1} << 33);
 
+/// A job counts its attempts in these bits of `WriteId::write`. The others name its history.
+inline constexpr std::uint64_t kAttemptMask = (std::uint64_t{1} << 40) - 1;
+
 /// Names one attempt to write a version. The later attempt is the greater, and all zero stands for none.
 struct WriteId {
   std::uint64_t job = 0;  ///< The number with which the job took the folder over.
   std::uint64_t epoch = 0;
-  std::uint64_t write = 0;  ///< Counts the job's attempts.
+  std::uint64_t write = 0;  ///< Counts the job's attempts, from its `history` on.
   std::uint64_t version = 0, parts = 0;
 
   auto operator<=>(const WriteId&) const = default;
   explicit operator bool() const { return job != 0; }
   bool is_possible() const;
+  /// A job that finds nothing saved draws this, and all that go on from it keep it. Earlier releases wrote 0.
+  std::uint64_t history() const { return write & ~kAttemptMask; }
   /// Never 0.
   std::uint64_t hash() const;
 };
@@ -53,8 +58,8 @@ struct Listing {
   void add(const Listing& other);
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
-  /// The highest version here of any job before the write's, if that is higher than the write's version.
-  /// Otherwise 0. Numbers only grow from job to job, so the write cannot stem from such a version.
+  /// The highest version here of an earlier job from which the write cannot stem, or 0. That is one of another history,
+  /// or one with a higher number, since numbers only grow from job to job.
   std::uint64_t version_forked_from(const WriteId& write) const;
 
   std::vector<Entry> entries;
@@ -68,6 +73,9 @@ std::string file_name_of(Part part);
 std::uint64_t format_in(std::string_view name);
 std::string folder_name_of_team(std::uint64_t team);
 std::optional<std::uint64_t> team_of_folder(std::string_view name);
+/// A team's *sign* is an empty file in the user's folder, which says that the team has written there.
+std::string sign_of_team(std::uint64_t team);
+std::optional<std::uint64_t> team_of_sign(std::string_view name);
 
 /// Fills the part's empty file in the `partial` folder, and syncs it.
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);

@@ -87,12 +87,18 @@ void Load::refuse_for_loss() {
     });
   }
   after_largest(failure_, [this] {
+    std::string detail;
+    if (failure_ != 0) {
+      detail = fmt::format(" ({})", failure_to("read a file in"));
+    } else if (missing().size() == id_.parts) {
+      detail =
+          " (if you have gone back to a backup, remove the folder on the job's other machines, those of spares too)";
+    }
     refusal_.emplace(
         Errc::data_lost,
         fmt::format("version {} of {} in {} is lost: none of the job's disks has an intact copy of what {} "
                     "saved{}; `sennit checkpoint verify` tells more",
-                    id_.version, store_.title(), site_.folder.path.string(), ranks_in_words(missing()),
-                    failure_ != 0 ? fmt::format(" ({})", failure_to("read a file in")) : ""));
+                    id_.version, store_.title(), site_.folder.path.string(), ranks_in_words(missing()), detail));
   });
 }
 

@@ -7,7 +7,7 @@ namespace sennit::checkpoint {
 using Kind = Entry::Kind;
 
 void Mending::begin() {
-  refusal_ = before_.obstacle() ? before_.obstacle() : before_.fork();
+  refusal_ = before_.obstacle() ? before_.obstacle() : before_.conflict();
   const WriteId& id = before_.latest();
   if (refusal_ || id.version > version_.number) return;
   is_gone_ = id.version != version_.number || id.parts != version_.parts || !before_.is_replaceable();

@@ -10,12 +10,22 @@ namespace {
 
 constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
+std::uint64_t last_team_in(ReadableFiles& files, const Path& named) try {
+  std::uint64_t last = 0;
+  for (const std::string& name : files.list(named)) last = std::max(last, team_of_sign(name).value_or(0));
+  return last;
+} catch (const std::system_error&) {
+  return 0;  // A job needs no right to list the folder above its own.
+}
+
 }  // namespace
 
 void Survey::list() {
   const std::size_t ranks = site_.seat.placement.size();
   findings_.resize(ranks + borrowed().size());
+  std::uint64_t last_team = 0;
   const auto add = [&](ReadableFiles& files, std::size_t disk) {
+    if (site_.folder.teams) last_team = std::max(last_team, last_team_in(files, site_.folder.teams->named));
     findings_[disk] = kUnreadable;
     attempt([&] {
       const Listing own(files, site_.folder.path);
@@ -27,8 +37,12 @@ void Survey::list() {
   add(site_.files, site_.seat.rank);
   for_each_borrowed(add);
   own_latest_ = listing_.latest_committed();
-  first_vote_ = {failure_, listing_.later_format, std::max(listing_.latest_job(), site_.folder.latest_job),
-                 site_.borrow ? site_.borrow().absent : 0, std::ranges::count(findings_, kLost) != 0};
+  first_vote_ = {failure_,
+                 listing_.later_format,
+                 std::max(listing_.latest_job(), site_.folder.latest_job),
+                 site_.borrow ? site_.borrow().absent : 0,
+                 std::ranges::count(findings_, kLost) != 0,
+                 last_team};
   after_largest(first_vote_, [this] { agree_from(0); });
 }
 
@@ -51,6 +65,7 @@ void Survey::judge() {
     if (entry.kind == Entry::Kind::written) last = std::max(last, entry.id);
   }
   if (last != latest_) last_vote_.interrupted = last.hash();
+  last_vote_.history = last.history();
   after_largest(last_vote_, [this] {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
@@ -93,8 +108,17 @@ bool Survey::may_be_outdated() const {
          std::cmp_less(std::ranges::count(findings_, kCurrent), latest_.parts);
 }
 
-std::optional<Error> Survey::fork() const {
-  if (last_vote_.forked_version == 0 || site_.folder.job != 0) return std::nullopt;
+std::optional<Error> Survey::conflict() const {
+  if (site_.folder.job != 0) return std::nullopt;
+  if (const auto& teams = site_.folder.teams; teams && first_vote_.last_team >= teams->count) {
+    return Error(
+        Errc::invalid_argument,
+        fmt::format("{} has the work of {} teams, and this job has ranks for only {}: start it with enough for "
+                    "all, or to go on without the others' work, remove the empty file {} and those with higher "
+                    "numbers there, on every machine",
+                    teams->named.string(), first_vote_.last_team + 1, teams->count, sign_of_team(teams->count)));
+  }
+  if (last_vote_.forked_version == 0) return std::nullopt;
   return Error(
       Errc::invalid_argument,
       fmt::format("the disks hold two histories in {}: version {}, and version {} of a later job that did not "

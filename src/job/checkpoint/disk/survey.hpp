@@ -20,6 +20,8 @@ class Survey final : public DiskSteps {
   /// The hash of a later write that is `written` here, or 0. It never became durable, even if a further disk commits
   /// it.
   std::uint64_t interrupted() const { return last_vote_.interrupted; }
+  /// That of `latest`, or else that of the interrupted write.
+  std::uint64_t history() const { return latest_ ? latest_.history() : last_vote_.history; }
   /// Why `latest` may not be the latest, if a later release has written to the folder or a disk cannot be read.
   std::optional<Error> obstacle() const;
   /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
@@ -31,9 +33,9 @@ class Survey final : public DiskSteps {
   /// behind, and the machines that know the epoch of `latest` are so few that a job could have outlived them all. That
   /// needs a writer of `latest` beyond the ranks that those have.
   bool may_be_outdated() const;
-  /// The refusal to choose, if a disk holds an earlier job's version with a higher number. The job of `latest`
-  /// then did not go on from it.
-  std::optional<Error> fork() const;
+  /// A new job's refusal to leave saved work behind: a version from which `latest` does not stem, or a team for which
+  /// the job has no ranks.
+  std::optional<Error> conflict() const;
 
  private:
   /// A disk is *current* if it commits any write of the epoch of `latest`, and *stale* if only earlier ones.
@@ -48,11 +50,11 @@ class Survey final : public DiskSteps {
   void judge();
 
   struct {
-    std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0;
+    std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0, last_team = 0;
   } first_vote_;
   struct {
-    std::uint64_t is_replaceable = 0, interrupted = 0;
-    std::uint64_t forked_version = 0;  ///< The number of the version that `fork` speaks of, or 0.
+    std::uint64_t is_replaceable = 0, interrupted = 0, history = 0;
+    std::uint64_t forked_version = 0;  ///< The number of the version that `conflict` speaks of, or 0.
   } last_vote_;
   Listing listing_;
   WriteId own_latest_, latest_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/random.hpp"
+
 namespace sennit::checkpoint {
 
 Takeover::Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t wall_time_ns)
@@ -52,6 +54,10 @@ void Takeover::conclude() {
   }
   if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
   site_.folder.job = number_;
+  if (site_.folder.base_version == 0) {
+    const bool is_first = !after_.latest() && after_.interrupted() == 0;
+    site_.folder.writes = is_first ? std::max(mix(number_) & ~kAttemptMask, kAttemptMask + 1) : after_.history();
+  }
   site_.folder.interrupted = after_.interrupted();
   site_.folder.base_job = after_.latest().job;
   site_.folder.base_version = after_.latest().version;
@@ -66,7 +72,7 @@ void Takeover::refuse_for_rival() {
 bool Takeover::refuse_if_taken(const Survey& survey) {
   refusal_ = survey.obstacle();
   spares_memory_ = refusal_ && refusal_->code() == Errc::system && store_.committed().number != 0;
-  if (!refusal_) refusal_ = survey.fork();
+  if (!refusal_) refusal_ = survey.conflict();
   if (!refusal_ && !survey.is_replaceable()) {
     refusal_.emplace(Errc::invalid_argument,
                      fmt::format("{} holds version {} of a checkpoint that this job has not restored, and a save would "

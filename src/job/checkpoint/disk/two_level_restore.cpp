@@ -46,7 +46,7 @@ void TwoLevelRestore::try_disk() {
     }
     if (site_.seat.rank == 0) warnings_.emplace_back(obstacle->what());
   }
-  if (const std::optional<Error> fork = survey_->fork()) return void(refusal_ = fork);
+  if (const std::optional<Error> conflict = survey_->conflict()) return void(refusal_ = conflict);
   if (folder.job != 0 && latest.job > folder.job) {
     return refuse_for_loss(fmt::format("a later job has taken {} over", folder.path.string()));
   }
@@ -88,7 +88,10 @@ void TwoLevelRestore::after_load() {
     });
   }
   site_.folder.met = std::max(site_.folder.met, load_->id());
-  if (site_.folder.job == 0) site_.folder.base_version = load_->id().version;
+  if (site_.folder.job == 0) {
+    site_.folder.base_version = load_->id().version;
+    site_.folder.writes = load_->id().history();
+  }
   if (!load_->damage().empty()) warnings_.push_back(load_->damage() + "; another copy is used");
   if (from_memory_.refusal() && site_.seat.rank == 0) {
     warnings_.push_back(

@@ -50,7 +50,9 @@ std::uint64_t Write::overlooked_version() const {
   Listing listing(site_.files, folder.path);
   std::erase_if(listing.entries, [&](const Entry& entry) { return entry.id.hash() == folder.interrupted; });
   // The job before this one may still have committed, but no other.
-  const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job, .version = folder.base_version};
+  const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job,
+                     .write = folder.writes,
+                     .version = folder.base_version};
   if (const std::uint64_t forked = listing.version_forked_from(base)) return forked;
   // This job's mark does not show that it has looked at the disk, which may have been that of a late spare.
   std::erase_if(listing.entries,
@@ -76,11 +78,20 @@ void Write::begin() {
     if (is_keeper_) {
       tidy();
       site_.files.make_file(path_of({{id_.job}, Kind::claim}));
+      leave_sign();
     }
     if (version_.copies.contains(site_.seat.rank))
       has_own_file_ = site_.files.make_file(path_as(Kind::partial) / file_name_of(site_.seat.rank));
   };
   then(work, &Write::write_parts);
+}
+
+// A team that only failures have formed leaves none, or the same command could not be run again.
+void Write::leave_sign() const try {
+  const auto& teams = site_.folder.teams;
+  if (teams && teams->own < teams->count) site_.files.make_file(teams->named / sign_of_team(teams->own));
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
 }
 
 void Write::write_parts() {

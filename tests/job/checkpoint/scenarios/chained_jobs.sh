@@ -2,6 +2,17 @@
 # the hosts, number of spares and fault. Between two of them a disk may be emptied.
 RANDOM=${3:-1}
 faults=(none reader notice crash power)
+last_epoch() { ls "$@" 2>/dev/null | grep -oP 'job-\w+\.epoch-\d+(?=.*format-1(\.durable)?$)' | sort | tail -n 1; }
+# suffice HOSTS FOLDER: whether those hosts have the latest versions whole, and none of them is seen to be stale.
+suffice() {
+  local name latest own each
+  for name in mesh field; do
+    latest=$(last_epoch disk?/$2/checkpoint-$name) own=$(ls -d disk[$1]/$2/checkpoint-$name 2>/dev/null)
+    [[ $latest ]] || continue
+    [[ $own ]] && $sennit checkpoint verify $own >/dev/null || return
+    for each in $own; do [[ $latest == $(last_epoch $each)* ]] || return; done
+  done
+}
 for ((number = 0; number < $2; number++)); do
   order=(0 1 2 3) log=$tmp/log-$number
   for node in 3 2 1; do other=$((RANDOM % (node + 1))) host=${order[node]}; order[node]=${order[other]} order[other]=$host; done
@@ -9,7 +20,7 @@ for ((number = 0; number < $2; number++)); do
   size=$(($1 ? $1 : first + RANDOM % (5 - first)))
   fault=${faults[RANDOM % 5]} victim=$((RANDOM % first))
   echo "job $number: hosts ${order[*]}, from $first ranks to $size, $fault of $victim"
-  rm -f restored-*
+  rm -f restored-* started.*
   # A restore may be refused only if the victim takes the last disk that has some part of that team.
   refusable=none
   if [[ $EARLY_FAULTS && $fault =~ crash|notice ]]; then
@@ -19,9 +30,13 @@ for ((number = 0; number < $2; number++)); do
       [[ ! $left ]] || $sennit checkpoint verify $left >/dev/null || refusable+="|$team"
     done
   fi
-  [[ ! $EARLY_FAULTS || $fault != power ]] || refusable='0|1'
+  # A team that loses its power first leaves the other with its own two disks.
+  if [[ $EARLY_FAULTS && $fault == power ]]; then
+    suffice ${order[0]}${order[1]} a || refusable+='|0'
+    suffice ${order[2]}${order[3]} a/team-1 || refusable+='|1'
+  fi
   for node in 0 1 2 3; do
-    $netlab on ${order[node]} timeout 60 $sennit run --name job-$number -n 4 --start-with $first --nodes 4 --node-rank $node --begin \
+    TOGETHER=4 $netlab on ${order[node]} timeout 60 $sennit run --name job-$number -n 4 --start-with $first --nodes 4 --node-rank $node --begin \
       --keep-going --root h${order[0]}:$((7000 + number)) -- $python $here/chained_rank.py $1 $size $fault $victim &
     launchers[node]=$!
   done >$log 2>&1
@@ -36,6 +51,7 @@ for ((number = 0; number < $2; number++)); do
   has 0 'WRONG|Traceback|DataLost|InvalidArgument|checkpoint.s folder|not durable'
   grep -m 1 ^refused $log
   is $(count '^refused') $(count "^refused team ($refusable)")
+  [[ $(grep -m 1 -E '^(dies|refused)' $log) != refused* ]] || is $fault notice
   # Each part has one reader, in every restore from which all ranks have returned.
   must awk '$1 == "got" { key = $2; ranks[key]++; size[key] = $3; parts[key] = $4
                           for (i = 5; i <= NF; i++) { read[key]++; if ($i >= $4 || seen[key, $i]++) bad = 1 } }

@@ -9,9 +9,12 @@ import sys
 import time
 from pathlib import Path
 
+from meeting import start_together
+
 import sennit
 
 team_size, size, fault, victim = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], sys.argv[4]
+start_together()
 job = sennit.join(survive=True, team_size=team_size)
 checkpoints = {name: sennit.Checkpoint(job, name=name, folder="own/a") for name in ("mesh", "field")}
 slot = os.environ["SENNIT_JOB_RANK"]

@@ -17,11 +17,28 @@ static const std::string kOwnDisks = R"sh(
   on_machines() {
     local order=$1 node options=$2 size=$((${#1} + absent))
     for ((node = 0; node < ${#order}; node++)); do
-      netlab on ${order:node:1} timeout 60 $sennit run --name job-$((jobs)) -n $size --nodes $size --node-rank $node --begin \
+      TOGETHER=${#order} netlab on ${order:node:1} timeout 60 $sennit run --name job-$((jobs)) -n $size --nodes $size --node-rank $node --begin \
         --root h${order:0:1}:7000 $options -- $python $here/on_disks.py $tmp/own/a 0000 "${@:3}" &
     done >$log 2>&1
-    wait; ((++jobs))
+    wait; rm started.*; ((++jobs))
   }
+)sh";
+
+/// `trial OUTCOME SECONDS WORD...` runs silent_team.py, which must report that outcome in time.
+/// The disks are in memory, so that no other test's writes are timed.
+static const std::string kSilentTeam = R"sh(
+  lab 4; mkdir own
+  for host in 0 1 2 3; do control netlab on $host mount -t tmpfs none $tmp/own; done
+  trial() {
+    machines 4 7000 60 -n 4 --name job-$1$2$4 --begin --keep-going -- $python $here/silent_team.py $tmp/own/a "${@:3}" >$log 2>&1
+    must await 50 1 '^(flushed|told) after'
+    local outcome=$(grep -m 1 -E '^(flushed|told) after' $log)
+    for host in 0 1 2 3; do netlab on $host kill -KILL $(pid_of $host) 2>/dev/null; done
+    wait; rm restored.*
+    echo "${*:3}: $outcome"
+    is "$outcome" "$1 *"; holds $(printf %.0f ${outcome##* }) '<=' $2
+  }
+  control trial flushed 2 save
 )sh";
 
 static const sennit::test::Scenarios kTable{
@@ -83,6 +100,18 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py format-1-own-disks/@ 10
       has 2 'restored 9 in team 0'
     )sh"},
+    {.name = "sample_with_signs_and_histories_is_restored", .script = R"sh(
+      cp -r $here/../samples/format-1-signs a
+      logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams; has 1 'work of 2 teams'
+      logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9 in team [01]'
+      cp -r a/team-1/checkpoint a
+      logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'two histories'
+    )sh"},
+    {.name = "stale_disk_of_earlier_release_is_no_second_history", .script = R"sh(
+      cp -r $here/../samples/format-1-own-disks a
+      for step in 10 11; do control job 40 -n 1 -- $python $here/on_disks.py a/@ 0 $step flush; done
+      logged must job 40 -n 2 -- $python $here/on_disks.py a/@ 01 12 flush; has 1 'restored 11'
+    )sh"},
     {.name = "spares_version_is_not_restored", .script = kOwnDisks + R"sh(
       on_machines 23 '' 8 9 flush
       on_machines 0123 '--start-with 2' 10 flush; has 2 'restored 9'
@@ -113,6 +142,32 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams
       has 2 'restored 9 '
     )sh"},
+    // A version that the successor has not seen is committed while it claims the folder.
+    {.name = "successors_restore_throws_after_filling", .script = R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' stdlib string unistd sys/syscall) -o race.so -x c - <<<'
+        int openat(int folder, const char* name, int flags, int mode) {
+          if (!strncmp(name, "job-", 4) && !rmdir("armed")) system("cp -r later/checkpoint/version-* a/team-1/checkpoint");
+          return syscall(SYS_openat, folder, name, flags, mode);
+        }'
+      control job 40 -n 1 -- $python $here/on_disks.py a/team-1 0 8 flush; cp -r a/team-1 later
+      control job 40 -n 1 -- $python $here/on_disks.py later 0 9 flush
+      mkdir armed
+      logged job 40 -n 2 --restart 1 -- env LD_PRELOAD=$tmp/race.so $python $here/on_disks.py a 00 teams lose_team
+      control test ! -d armed
+      has 1 'restored [89] in team 2'; has 0 InvalidArgument
+      logged job 40 -n 1 -- $python $here/on_disks.py a/team-1 0; has 1 'restored 9'
+    )sh"},
+    {.name = "reading_successor_ends_others_writes", .open = "The writer's flush is refused", .script = R"sh(
+      trial() {
+        logged job 60 -n 1 -- $python $here/on_disks.py a/team-1 0 8 flush await_reader 9 flush &
+        control within 40 test -d written
+        control job 40 -n 2 --restart 1 -- $python $here/on_disks.py a 00 teams $1
+        rmdir written
+        must wait $!
+      }
+      control trial
+      trial lose_team
+    )sh"},
     {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
     // The first case leaves the race to chance. In the second, team 0 restores 5 s after a crash in the other.
     {.name = "chained_jobs_with_early_faults", .cases = {"2 10", "2 3 1 5"}, .seconds = 30, .script = kOwnDisks + R"sh(
@@ -127,14 +182,28 @@ static const sennit::test::Scenarios kTable{
       on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'
       SENNIT_PEER_TIMEOUT=20s on_machines 01 '--start-with 1' await_spare late; has 1 'restored 10'
     )sh"},
-    {.name = "later_spare_is_never_told", .seconds = 15, .script = kOwnDisks + R"sh(
-      on_machines 01 '' 9 flush
-      on_machines 10 '--start-with 1' late 10 flush await_spare await_mark
-      on_machines 0 ''; has 0 '^restored'; has 1 DataLost
+    {.name = "later_spare_is_never_told", .seconds = 40, .script = kOwnDisks + R"sh(
+      trial() {
+        rm -rf disk?/a
+        on_machines 01 '' 10 flush
+        on_machines 10 '--start-with 1' $1 11 flush await_spare await_mark 13 flush
+        on_machines 0 ''; has 0 '^restored'; has 1 DataLost
+        on_machines 01 '--start-with 1' late await_spare; has 1 '^restored 13|machines that it lacks'
+        on_machines 01 '--start-with 1' await_spare; has 1 '^restored 13'
+      }
+      control trial
+      trial late
     )sh"},
-    {.name = "room_to_grow_refuses_whole_disks", .script = kOwnDisks + R"sh(
-      on_machines 01 '' 8 flush; on_machines 0 '' 9 flush
-      absent=2 on_machines 01 '--start-with 2'; has 1 'restored 9'
+    {.name = "room_to_grow_refuses_whole_disks", .seconds = 25, .script = kOwnDisks + R"sh(
+      absent=2
+      trial() {
+        rm -rf disk?/a
+        on_machines 01 '--start-with 2 --keep-going' 1 flush $1 2 flush
+        control $sennit checkpoint verify disk[01]/a
+        on_machines 01 '--start-with 2 --keep-going'; has + '^restored 2'; has 2 '^restored (2|None)'
+      }
+      control trial
+      trial shrink
     )sh"},
     {.name = "absent_spares_refuse_latest_version",
      .seconds = 15,
@@ -145,11 +214,20 @@ static const sennit::test::Scenarios kTable{
       absent=2 on_machines 01 '--start-with 2'; has 2 'restored 9'
     )sh"},
     // A write-off takes about 9.7 s. A second question would fail after 17 s.
-    {.name = "silent_team_holds_up_first_flush", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "silent_team_holds_up_first_restore", .seconds = 15, .script = kOwnDisks + R"sh(
       (await 50 1 '^pid 1'; began=$SECONDS; await 50 2 ^restored; echo $((SECONDS - began)) >took; netlab on 1 kill -KILL $(pid_of 1)) &
       on_machines 012 '' teams oversleep
       holds $(<took) '<' 15
     )sh"},
+    {.name = "silent_team_holds_up_first_flush", .seconds = 30, .script = kSilentTeam + R"sh(
+      control trial told 2 crash
+      trial told 10 crash pause
+      trial flushed 10 save pause
+    )sh"},
+    {.name = "first_flush_waits_for_silent_team",
+     .seconds = 20,
+     .open = "The flush waits until the silent rank is written off",
+     .script = kSilentTeam + "trial flushed 2 save pause"},
     {.name = "early_failure_gives_older_version", .script = kOwnDisks + R"sh(
       on_machines 01 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 201 '--start-with 1' 10 flush
       on_machines 012 --keep-going; control has 1 'restored 10'
@@ -182,19 +260,40 @@ static const sennit::test::Scenarios kTable{
       on_machines 02 ''; control has 2 'restored 10'
       on_machines 03 ''; has 0 'restored 9'
     )sh"},
-    {.name = "longer_history_hides_earlier_one", .open = "The earlier history is removed with no error", .script = R"sh(
+    {.name = "longer_history_hides_earlier_one", .script = R"sh(
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; control has + 'two histories'
+      for step in 2 3; do
+        control job 40 -n 1 -- $python $here/on_disks.py m@ 1 $step flush
+        logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 4 flush; has + 'two histories'
+      done
+      logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 10 grow 5 flush
+      has + 'did not see at its start holds version 2'
+      must test -s m0/checkpoint/version-2.*/part-0
+      $sennit checkpoint verify m0 m1; is $? 1
+      rm -r m1
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; has 1 'restored 9'
+    )sh"},
+    {.name = "longer_branch_hides_earlier_one", .open = "The earlier branch is removed with no error", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; control has + 'two histories'
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 2 flush
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 3 flush
-      must test -s m0/checkpoint/version-2.*/part-0
+      must test -s m0/checkpoint/version-3.*/part-0
     )sh"},
-    {.name = "verify_passes_folder_without_a_team", .open = "It names the team, but exits with 0", .script = R"sh(
+    {.name = "verify_passes_folder_without_a_team", .script = R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush
-      control $sennit checkpoint verify a
-      rm -r a/team-1
-      $sennit checkpoint verify a; is $? 1
+      for folders in a 'a/*' a/team-2; do control $sennit checkpoint verify $folders; done
+      for lost in team-1 team-2 checkpoint; do
+        cp -alT a without-$lost; rm -r without-$lost/$lost
+        $sennit checkpoint verify without-$lost; is $? 1
+        $sennit checkpoint verify without-$lost/*; is $? 1
+      done
+      control job 40 -n 3 -- $python $here/on_disks.py m@ 010 teams 9 flush
+      must $sennit checkpoint verify m0
     )sh"},
     {.name = "marks_break_backups",
      .open = "The other team's mark counts as a lost version",
@@ -233,19 +332,36 @@ static const sennit::test::Scenarios kTable{
       fi
       has 0 'restored nothing in team 0'
     )sh"},
-    {.name = "further_teams_are_not_restored", .open = "A job with fewer teams drops the others' work", .script = R"sh(
-      control job 40 -n 2 -- $python $here/on_disks.py a 00 teams 9 flush
-      logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams
-      has + team-1
+    {.name = "further_teams_are_not_restored", .seconds = 15, .script = kOwnDisks + R"sh(
+      control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush; cp -r a before
+      logged job 40 -n 2 --keep-going -- $python $here/on_disks.py a 00 teams 10 flush
+      has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*team-2.format-1'
+      must diff -r a before
+      logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'restored 9'
+      rm a/team-2.format-1
+      logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9'
+      on_machines 012 '' teams 9 flush
+      on_machines 02 --keep-going teams; has 0 ^restored; has + 'work of 3 teams'
+    )sh"},
+    {.name = "unformed_team_is_not_restored",
+     .open = "The job finishes without the second team's work",
+     .script = kOwnDisks + R"sh(
+      on_machines 01 '' teams 9 flush
+      on_machines 01 '' teams; control has 2 'restored 9'
+      absent=1 on_machines 0 '--start-with 1' teams; has + 'errors\.'
     )sh"},
     {.name = "saves_in_other_order_hang",
      .cases = {"barrier", "other"},
      .seconds = 20,
      .open = "No error comes",
      .script = R"sh(
-      logged job 20 -n 2 --keep-going -- $python $here/on_disks.py a 00 1 disagree $1
-      holds $? '<' 124
-      has 2 InvalidArgument
+      trial() {
+        logged job 20 -n 2 --keep-going -- $python $here/on_disks.py a 00 disagree "$@"
+        holds $? '<' 124
+        has 2 InvalidArgument
+      }
+      control trial first $1
+      trial later $1
     )sh"},
     {.name = "save_after_ctrl_c_fails", .script = R"sh(
       logged must job 40 -n 2 -- $python -c 'if True:

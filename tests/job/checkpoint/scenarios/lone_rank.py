@@ -3,7 +3,8 @@
 import os
 import signal
 import sys
-import time
+
+from meeting import meet
 
 import sennit
 
@@ -11,10 +12,10 @@ job = sennit.join(survive=sys.argv[1] == "survive")
 checkpoint = sennit.Checkpoint(job)
 if os.environ["SENNIT_JOB_RESTARTS"] == "0":
     checkpoint.save(step=1)
-    time.sleep(0.5)
+    meet("saved", job.size)
     os.kill(os.getpid(), signal.SIGKILL)
 if job.size > 1:
-    time.sleep(1.5)
+    meet("restarted", job.size)
     job.refresh()
 try:
     os.write(1, b"restore gave %r\n" % bool(checkpoint.restore()))

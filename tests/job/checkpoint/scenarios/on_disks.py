@@ -6,11 +6,14 @@ import signal
 import sys
 import time
 
+from meeting import start_together
+
 import sennit
 
 # The ranks' tracebacks would be mixed word by word.
 sys.excepthook = lambda kind, error, _: os.write(2, f"{kind.__module__}.{kind.__name__}: {error}\n".encode())
 folder, disks, *words = sys.argv[1:]
+start_together()
 if "late" in words and os.environ["SENNIT_JOB_RANK"] == "1":
     time.sleep(8)
 job = sennit.join(survive=True, team_size=int("teams" in words))
@@ -22,10 +25,10 @@ def restore() -> None:
     os.write(1, f"restored {restored.get('step') if restored else 'nothing'} in team {job.team}\n".encode())
 
 
-def lose_third_rank() -> None:
+def lose_last_rank() -> None:
     try:
         job.barrier()
-        if job.rank == 2:
+        if job.rank == job.size - 1:
             os.kill(os.getpid(), signal.SIGKILL)
         job.barrier()
     except sennit.PeerFailed:
@@ -36,7 +39,7 @@ if "oversleep" in words and job.team == 1:
     os.write(1, f"pid 1 {os.getpid()}\n".encode())
     os.kill(os.getpid(), signal.SIGSTOP)
 if "early_crash" in words:
-    lose_third_rank()
+    lose_last_rank()
 restore()
 for word in words:
     if word.isdigit():
@@ -46,8 +49,12 @@ for word in words:
     elif word == "await_spare":
         while not job.should_resize():
             time.sleep(0.05)
+    elif word == "await_reader":
+        os.mkdir("written")
+        while os.path.exists("written"):
+            time.sleep(0.05)
     elif word == "await_mark":  # The spare, on disk 0, enlists a moment after the job has heard of it.
-        while len(glob.glob("disk0/a/*/*.durable")) < 2 and checkpoint.save(step=0) < 200:
+        while len(glob.glob("disk0/a/*/*.durable")) < 2 and checkpoint.save(step=12) < 200:
             checkpoint.flush()
             time.sleep(0.05)
     elif word == "grow" and job.epoch == 0:
@@ -65,16 +72,22 @@ for word in words:
             time.sleep(0.05)
     elif word == "lose_team":
         os.mkdir("team-2-has-begun")
+    elif word == "shrink":
+        lose_last_rank()
+        restore()
     elif word == "crash":
         while not os.path.exists("stalled"):
             time.sleep(0.05)
-        lose_third_rank()
+        lose_last_rank()
         restore()
         os.makedirs("mended", exist_ok=True)
         while checkpoint.durable() == 0:
             time.sleep(0.05)
     elif word == "disagree":
         other = sennit.Checkpoint(job, name="other")
-        other.save()
-        (checkpoint.save if job.rank == 0 else other.save if "other" in words else job.world.barrier)()
+        one = sennit.Checkpoint(job, name="one")
+        if "later" in words:
+            one.save()
+            other.save()
+        (one.save if job.rank == 0 else other.save if "other" in words else job.world.barrier)()
 job.finish()

@@ -107,7 +107,7 @@ SENNIT_PROGRAM(long_step) {
   while (!std::filesystem::exists("go")) std::this_thread::sleep_for(10ms);
   if (waitpid(worker, nullptr, WNOHANG) == 0 && kill(worker, SIGUSR1) == 0 && waitpid(worker, nullptr, 0) == worker)
     tell("the worker has lived until its rank ended it");
-  job.should_resize();
+  while (!job.should_resize()) std::this_thread::sleep_for(10ms);
   job.resize();
   if (job.recover().has_left) tell("has left");
   return 0;

@@ -200,6 +200,8 @@ static const sennit::test::Scenarios kTable{
       "$sennit" run -n 2 --notice USR1 -- long_step >>"$log" 2>&1 &
       control await 40 2 '^pid'
       kill -USR1 $! $(pid_of 0) $(pid_of 1)
+      # The rank's signal would merge with one that is still pending.
+      for rank in 0 1; do must within 40 grep -q '^ShdPnd:.0*$' /proc/$(pid_of $rank)/status; done
       sleep 0.5
       touch go
       must wait $!
