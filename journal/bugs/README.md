@@ -7,6 +7,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [claimed_gap_overflows_debt](claimed_gap_overflows_debt.md) | fixed | A huge gap that a peer claimed overflowed the machine's debt |
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |

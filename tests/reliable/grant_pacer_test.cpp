@@ -65,6 +65,14 @@ TEST_F(MachinePacer, TheLossesOfAnOutageStopNobodyForLong) {
   EXPECT_GT(total_of(8, 20ms), 0.95 * before);
 }
 
+TEST_F(MachinePacer, NoGapThatAPeerClaimsOverflowsTheDebt) {
+  for (const std::size_t missing : {SIZE_MAX / kPacket, SIZE_MAX / kPacket / 3, SIZE_MAX / kPacket / 3}) {
+    observer_.on_arrival({.packets = 1, .missing = missing, .path_rtt = 50us}, false, 0, now_, now_);
+    EXPECT_GT(clocks_[0].debt.get(), 0);
+  }
+  EXPECT_GT(total_of(8, 20ms), 0);
+}
+
 TEST_F(MachinePacer, OneProcessThatSeesAnOverflowSlowsAll) {
   arrive(100us, false);
   const double before = total_of(8, 20ms);

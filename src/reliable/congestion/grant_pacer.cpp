@@ -50,6 +50,13 @@ Duration time_for(const GrantClock& clock, double bytes) {
   return std::chrono::ceil<Duration>(Seconds(bytes / rate_of(clock)));
 }
 
+/// A peer may claim a gap of any size. `advance` forgives what exceeds a window anyway.
+void owe(GrantClock& clock, double bytes) {
+  clock.debt.update([&](std::int64_t owed) -> std::int64_t {
+    return std::llround(std::min(static_cast<double>(owed) + bytes, kMostWindow));
+  });
+}
+
 /// Brings the clock up to date. It gets at most `most_saved` bytes ahead of the tickets.
 void advance(GrantClock& clock, double most_saved, Time now) {
   const Time last = clock.advanced_at.get();
@@ -171,9 +178,9 @@ void GrantPacer::on_arrival(const CongestionSample& sample, bool congested, std:
     clock.reduced_from.set(*cut / kReduction);
   }
   if (Policer(clock.policer).on_arrival(sample, queued || !sample.queueing_delay, arrived))
-    clock.debt.add(static_cast<std::int64_t>(in_flight));
+    owe(clock, static_cast<double>(in_flight));
   // Repairs need no grant, but they take their part of the link.
-  if (sample.missing != 0) clock.debt.add(std::llround(static_cast<double>(sample.missing) * packet_));
+  if (sample.missing != 0) owe(clock, static_cast<double>(sample.missing) * packet_);
 }
 
 void GrantPacer::restart_slow_start(Distance distance) const {

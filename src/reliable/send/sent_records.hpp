@@ -52,7 +52,8 @@ class SentRecords {
   static constexpr std::size_t kMostRecords = 8192;
   static constexpr std::size_t kFewRecords = 4;
   static constexpr std::size_t kMostCopiedBytes = 32 << 20;
-  static constexpr std::size_t kFewCopiedBytes = 32 << 10;
+  /// `Snapshots` gives a copy of over half a burst a whole block, of which the cap would count only half.
+  static constexpr std::size_t kFewCopiedBytes = 16 << 10;
   static constexpr std::size_t kLeastCopiedBytes = 1 << 10;
 
   /// The second half of the cap is only for streams that hold no copy, and even past it each of those may fill a

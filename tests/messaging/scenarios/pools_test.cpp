@@ -9,6 +9,7 @@ static const sennit::test::Scenarios kTable{
       must netlab on 1 timeout 300 region_readers "$(<owner)" 800
       touch end
       wait $!
+      echo "the owner grew by $(<grown) MiB"
       holds "$(<grown)" '<=' 64
     )sh"},
 
