@@ -9,6 +9,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 |---|---|---|
 | [claimed_gap_overflows_debt](claimed_gap_overflows_debt.md) | fixed | A huge gap that a peer claimed overflowed the machine's debt |
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |
+| [old_folder_on_other_size_loses_place](old_folder_on_other_size_loses_place.md) | fixed | An earlier folder lost its place in a job of another size |
+| [old_folder_refuses_ordinary_epoch_loops](old_folder_refuses_ordinary_epoch_loops.md) | fixed | Earlier folders of ordinary loops were refused |
+| [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |

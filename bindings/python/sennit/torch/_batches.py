@@ -93,7 +93,7 @@ class Dealer:
         self, epoch: int, first: int, plan: Any, options: dict[str, Any], watch: Callable[[list[Any]], Any]
     ) -> Iterator[tuple[Batch, int, int]]:
         """Each batch comes with the place at which the next begins, and the number of samples from there on."""
-        order = self._order(epoch, plan)
+        order = self.order(epoch, plan)
         count, stride = len(order), self.batch_size * self.ranks
         # Every rank needs a sample in every round, so fewer than that go with the round before.
         starts = range(first, count - (stride if self.drop_last else self.ranks) + 1, stride)
@@ -124,7 +124,7 @@ class Dealer:
             following = 0 if start == starts[-1] else start + stride
             yield Batch(data, epoch, start == 0, following == 0), following, count - following
 
-    def _order(self, epoch: int, plan: Any) -> Any:
+    def order(self, epoch: int, plan: Any) -> Any:
         if not isinstance(planned := _values.loads(plan, from_plain=torch.from_numpy), int):
             return planned
         if not self.shuffle:

@@ -102,6 +102,7 @@ class Commits(Keeper):
         self._added = {name: each for name, each in added.items() if name not in self._state.root}
         self._state.root.update(self._added)
         self._older = None if "format" in restored else restored
+        self.older_ranks = restored.parts if self._older else 0
         if restored.version != _FIRST_VERSION:
             self._resumed, self._wrappers.awaits_commit = restored, True
             generators = self._state.originals(*GENERATOR_CLASSES) if restored.part >= 0 else {}
@@ -230,7 +231,7 @@ class Commits(Keeper):
         """The first values of the attributes that this job's `State` was given, and the committing job's was not."""
 
         def new_to(saved: Restored) -> list[str]:
-            known = {"epoch", "sample", *(_values.loads(saved["names"]) if "names" in saved else ())}
+            known = {"epoch", "sample", *_values.loads(saved["names"])} if "names" in saved else {"epoch"}
             return [name for name in self._state.first_names if name not in known]
 
         if (names := new_to(restored)) and not new_to(beginning) and self._checkpoint._job.epoch:

@@ -5,38 +5,53 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
+import torch
+
+from ._batches import Dealer
+
 _UNKNOWN = """the state is at step {}, but has no `epoch` and `sample`, or `epoch` and `batch`, to say where that is \
-in the data. Go on with `state.steps`"""
+in the data. Give `State` a `sample`, which is how many of the epoch's all ranks have used, or go on with \
+`state.steps`"""
 
 _NO_END = """this commit of an earlier release was made after an epoch's last batch, and before the code that ends the \
-epoch. For that code to be run, the loop must test `batch.ends_epoch` only once, and change no parameter after that"""
+epoch. For that code to be run, a round must change no parameter once it has tested `batch.ends_epoch`"""
+
+_SCHEDULER = getattr(torch.optim.lr_scheduler, "LRScheduler", torch.optim.lr_scheduler._LRScheduler)
+_NO_POSITIONS = float, type(None), torch.nn.Module, torch.optim.Optimizer, _SCHEDULER
 
 
-def sample_in(attributes: dict[str, Any], samples_per_round: int, samples: int) -> int:
-    """Without `batch`, only a step that has counted whole epochs shows that the commit lies between two."""
-    step, rounds = attributes["step"], -(-samples // samples_per_round)
-    if {"epoch", "batch"} <= attributes.keys():
-        return int(attributes["batch"]) * samples_per_round
-    if not step or step != attributes.get("epoch", 0) * rounds:
+def sample_in(attributes: dict[str, Any], dealer: Dealer, ranks: int) -> int | None:
+    """The position of a job of so many ranks, or `None` if it has used its epoch's last batch."""
+    step, epoch, stride = attributes["step"], attributes.get("epoch"), dealer.batch_size * ranks
+    if epoch is None:
+        raise RuntimeError(_UNKNOWN.format(step))
+    samples = len(dealer.order(epoch, dealer.plan_for(epoch)))
+    rounds = samples // stride if dealer.drop_last else -(-samples // stride)
+    if "batch" in attributes:
+        # Every rank needs a sample. The sampler also repeated some for that.
+        return min(batch * stride, samples - dealer.ranks) if (batch := int(attributes["batch"])) < rounds else None
+    others = (each for name, each in attributes.items() if name not in ("step", "epoch", "lost_ranks"))
+    is_between_epochs = step == epoch * rounds if step else all(isinstance(each, _NO_POSITIONS) for each in others)
+    if not is_between_epochs:
         raise RuntimeError(_UNKNOWN.format(step))
     return 0
 
 
 class EndOfEpoch:
-    """Stands for `ends_epoch` in a round that is made only for the code that ends the epoch. When the program tests it,
-    the state goes back to the commit. `reload` does that, and gives a function whose value changes with the weights."""
+    """Stands for `ends_epoch` in a round that is made only for the code that ends the epoch. At its first test, the
+    state goes back to the commit. `reload` does that, and gives a function whose value changes with the weights."""
 
     def __init__(self, reload: Callable[[], Callable[[], Any]]):
-        self._reload, self._tests = reload, 0
+        self._reload, self._is_tested = reload, False
 
     def __bool__(self) -> bool:
-        self._tests += 1
-        self._mark = self._reload()
-        self._first_mark = self._mark()
+        if not self._is_tested:
+            self._is_tested, self._mark = True, self._reload()
+            self._first_mark = self._mark()
         return True
 
     def end_round(self) -> None:
-        if not self._tests:
+        if not self._is_tested:
             self._reload()
-        elif self._tests > 1 or self._mark() != self._first_mark:
+        elif self._mark() != self._first_mark:
             raise RuntimeError(_NO_END)

@@ -24,6 +24,7 @@ class Keeper:
     """What a state tells of its loop. This one serves outside `survive`, and keeps nothing."""
 
     plan: Any = b""  # The `Dealer`'s for the epoch that is under way. Commits hold it.
+    older_ranks = 0  # How many made the commit that the job has begun with, if that is of an earlier release.
 
     def watch(self, readers: list[Any]) -> Callable[[], Any]:
         """Returns a function whose value changes with whatever these objects can read of the state."""
@@ -172,11 +173,10 @@ class State:
     def _find_position(self, dealer: Dealer, is_committed: bool) -> Iterator[Batch]:
         own = vars(self)
         if "sample" not in own and (self.step or is_committed):
-            own["sample"] = sample_in(own, dealer.batch_size * dealer.ranks, len(dealer.dataset))
-            if is_committed and self.sample >= len(dealer.dataset):
-                batch = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch))[
-                    0
-                ]
+            sample = sample_in(own, dealer, self._keeper.older_ranks or dealer.ranks)
+            own["sample"] = len(dealer.dataset) if sample is None else sample
+            if is_committed and sample is None:
+                batch, *_ = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch))
                 end: Any = EndOfEpoch(self._keeper.reload)
                 yield batch._replace(begins_epoch=False, ends_epoch=end)
                 end.end_round()

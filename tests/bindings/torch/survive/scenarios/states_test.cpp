@@ -35,6 +35,15 @@ Scenario older_epochs(const char* name, const std::vector<std::string>& folders)
   )sh"};
 }
 
+/// Each case has the step at which the job must end, its ranks, and the arguments of older_place.py.
+Scenario older_place(const char* name, const std::vector<std::string>& cases) {
+  return {.name = name, .cases = cases, .script = R"sh(
+    cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/* .
+    OMP_NUM_THREADS=1 must logged job 100 -n $2 -- $python $here/older_place.py "${@:3}"
+    has 1 "ends at step $1 and the rate 0.0125"
+  )sh"};
+}
+
 const Scenarios kTable{
     exact("survive_breaks_torch_func", "Transformed", {"plain", "no_grad", "state"}, {kLatestTorch}),
     exact("survive_drops_accumulator_hooks", "Clipped", {"tensor", "node"}, {kLatestTorch}),
@@ -148,6 +157,10 @@ const Scenarios kTable{
     )sh"},
     older_epochs("old_epoch_folder_does_not_resume", {"finished 5", "last-batch 9", "between 4"}),
     older_epochs("old_folder_repeats_batches", {"uncounted 6"}),
+    older_place("old_folder_trains_on_dropped_batch", {"12 2 finished 270 drop_last", "12 2 finished 257 drop_last"}),
+    older_place("old_folder_on_other_size_loses_place", {"18 1 amid 256", "16 1 finished 256"}),
+    older_place("old_folder_refuses_ordinary_epoch_loops",
+                {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "13 2 finished 257"}),
     // The first kill comes before the later job has committed.
     {.name = "resume_drops_added_state",
      .cases = {"older 6", "own 4", "own 10"},
