@@ -15,6 +15,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
+| [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | fixed | After a failure, a variable named a part that had left the state |
+| [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [ulfm_rget_accumulate_succeeds_at_dead_rank](ulfm_rget_accumulate_succeeds_at_dead_rank.md) | fixed | Under ULFM, `MPI_Rget_accumulate` succeeded at a dead rank |
 | [ulfm_failed_lock_stays_held](ulfm_failed_lock_stays_held.md) | fixed | Under ULFM, a lock that reported a failure was held |
 | [restart_in_range_joins_late](restart_in_range_joins_late.md) | open | In a crowded range of ports, a restarted rank can take 9 s or more to join |
@@ -243,7 +245,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_never_reduces_new_parameters](survive_never_reduces_new_parameters.md) | fixed | After a failure, a new head was never reduced |
 | [survive_forgets_wrapper_settings](survive_forgets_wrapper_settings.md) | fixed | After a failure, a wrapper lacked what the loop had set |
 | [survive_setup_reads_stale_shared_value](survive_setup_reads_stale_shared_value.md) | fixed | Before the loop, a value that a model shared was stale |
-| [shrinking_cannot_copy_pickled_object](shrinking_cannot_copy_pickled_object.md) | open | A job that shrinks dies of an object that cannot be copied |
+| [shrinking_cannot_copy_pickled_object](shrinking_cannot_copy_pickled_object.md) | fixed | A job that shrinks dies of an object that cannot be copied |
 | [survivor_keeps_gradients_off](survivor_keeps_gradients_off.md) | fixed | A failure amid a validation leaves the survivors' gradients turned off |
 | [survive_unties_weight_views](survive_unties_weight_views.md) | fixed | A tied view stopped learning |
 | [timeout_kills_ranks_at_once](timeout_kills_ranks_at_once.md) | fixed | Under `timeout`, `sennit run` killed its ranks without their 2 s |

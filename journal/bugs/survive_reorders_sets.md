@@ -7,6 +7,6 @@
 **Fix.** Each commit refills the set as a restore does, and resets the place at which `pop` searches. It keeps the set's order if a refill gives that again, and otherwise inserts by hash, so a set that does not change keeps one order from its first commit on.
 The order of strings still depends on `PYTHONHASHSEED`, as it does between two runs without a fault.
 
-**What is left.** A `frozenset` cannot be refilled, and Python has no way to make one with a given order. Refusing it would also refuse the usual one, which is only asked for its members. The expected failure `survive_reorders_frozen_sets` shows that.
+A `frozenset` cannot be refilled, so each commit puts in its place the equal one that a restore would make. Refusing it was rejected, since most are only asked for their members.
 
-**Test.** The scenario `survive_reorders_sets`. In its control, the loop sorts the set.
+**Test.** The scenario `survive_reorders_sets`. In its control, the loop sorts the set. `survive_reorders_frozen_sets` has the frozen ones.

@@ -7,12 +7,20 @@ that of some other good table, which honest keys pass as well.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import operator
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 # On average. Keys whose hashes differ only in their top bits share 13 jumps, and a `set` tries 10 slots at each.
 _MOST_PROBES_PER_KEY = 2 * 13 * 10
 _HASH_MASK = (1 << 64) - 1
+
+
+def lasting_order(members: Iterable[Any]) -> tuple[Any, ...]:
+    """An order in which to fill a copy of a set. It keeps the set's own if that is possible, and else gives one that
+    further copies keep."""
+    own = tuple(members)
+    return tuple(sorted(own, key=hash)) if any(map(operator.is_not, own, set(own))) else own
 
 
 def check_for_dict(keys: Sequence[Any]) -> None:

@@ -28,7 +28,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _keys
-from ._hash_tables import check_for_dict, check_for_set
+from ._hash_tables import check_for_dict, check_for_set, lasting_order
 
 _PLAIN, _PICKLED = b"d", b"p"
 _HEADER = struct.Struct("<cQ")  # The form, and the length of the document.
@@ -241,7 +241,8 @@ class _Writer:
         if kind in (list, tuple):
             return [kind.__name__, *map(self.write, value)]
         if kind in _SETS.values():
-            return [kind.__name__, *map(self.write, self._keys_of(value))]
+            members = self._keys_of(value)
+            return [kind.__name__, *map(self.write, lasting_order(members) if kind is frozenset else members)]
         if kind in _MAPPINGS.values():  # A `state_dict` of torch's is an `OrderedDict` with an attribute.
             return [kind.__name__, self._items_of(value), self._items_of(getattr(value, "__dict__", {}))]
         if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():

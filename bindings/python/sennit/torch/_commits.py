@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import copy
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
@@ -16,7 +15,7 @@ from ..checkpoint import Checkpoint, Restored
 from ..errors import Error, PeerFailed
 from . import _formats
 from ._hooks import Hooks
-from ._inventory import Inventory
+from ._inventory import Inventory, copy_of
 from ._kinds import GENERATOR, GENERATOR_CLASSES, from_plain, to_plain
 from ._lost_state import LostState
 from ._place import Place
@@ -25,6 +24,7 @@ from ._resizing import Resizing
 from ._roll_call import RollCall
 from ._state import USE_STEPS, Keeper
 from ._storages import StorageWriter
+from ._vacancies import Vacancies
 from ._wrappers import Record, Wrappers
 
 T = TypeVar("T")
@@ -57,6 +57,8 @@ class Commits(Keeper):
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
+        self._made: dict[int, Any] = {}  # The data that its loads have made, likewise.
+        self._vacancies: Vacancies | None = None  # From when the loop begins.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
         self._added: dict[str, Any] = {}  # The attributes of the state that are newer than that commit's job.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
@@ -167,6 +169,7 @@ class Commits(Keeper):
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
         self._wrappers.begin_loop()
+        vacancies = Vacancies(self._wrappers.parameters())
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
@@ -176,6 +179,7 @@ class Commits(Keeper):
             self.plan = resumed.get("plan", b"")
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()
+        self._made, self._vacancies = {}, vacancies
         return resumed is not None
 
     def reload(self) -> Callable[[], Any]:
@@ -277,7 +281,7 @@ class Commits(Keeper):
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
-            packed[name] = inventory.pack(storages, own, self._inventories.values())
+            packed[name] = inventory.pack(storages, own, self._inventories.values(), self._vacancies)
         packed |= {"registered": self._hooks.registered(), "hooks": self._hooks.record()}
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         return packed | storages.buffers()
@@ -286,7 +290,8 @@ class Commits(Keeper):
         wrappers: list[Record] = []
         for name, inventory in self._inventories.items():
             if name in restored:
-                records = _formats.reader(inventory, restored).unpack(restored[name], restored, restored.part < 0)
+                reader, made = _formats.reader(inventory, restored), self._made if name == "state" else None
+                records = reader.unpack(restored[name], restored, restored.part < 0, made=made)
                 wrappers += (each for each in records if inventory.holds(each.parameters[0]))
         if "modes" in restored:
             _set_modes(restored["modes"])
@@ -294,13 +299,13 @@ class Commits(Keeper):
         if restored.part < 0:
             root.pop("lost_ranks", None)  # Rank 0 has those.
         if self._lost_ranks:
-            root["lost_ranks"] = [*root.get("lost_ranks", ()), *copy.deepcopy(self._lost_ranks)]
+            root["lost_ranks"] = [*root.get("lost_ranks", ()), *copy_of(self._lost_ranks, self._state.allow_pickle)]
         return tuple(wrappers)
 
     def _data_in(self, part: Mapping[str, Any]) -> dict[str, Any]:
         """The attributes of another rank's state that are only tensors and plain data. It overwrites this rank's."""
         _formats.reader(self._state, part).unpack(part["state"], part, is_anothers=True)
-        return copy.deepcopy(self._state.data())
+        return dict(copy_of(self._state.data(), self._state.allow_pickle))
 
 
 def _copied(packed: dict[str, Any]) -> dict[str, Any]:

@@ -3,7 +3,8 @@
 The objects that a state holds at first are its *originals*. Each is known by the path on which it was first found,
 which is the same in a replacement. They are restored in place, wherever they have moved since, so the program's own
 names for them stay right. Tensors and plain data that come later are made anew. A model or an optimizer that comes
-later must have taken the place of an original of its class, into which it is then restored.
+later must have taken the place of an original of its class, into which it is then restored. So are its tensors,
+lists and dictionaries into that one's, if the program has let go of those: `train` may name them again before its loop.
 
 What `train` has put into the state before its loop is *adopted* for that call. When the loop goes back to a commit,
 those objects are restored in place too, so the variables of `train` stay right.
@@ -12,19 +13,25 @@ those objects are restored in place too, so the variables of `train` stay right.
 from __future__ import annotations
 
 import collections
+import types
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
 from .. import _keys, _values
 from .._hash_tables import check_for_set
 from . import _kinds as kinds
+from ._frozen_sets import remake_frozen_sets_in
 from ._shared_memory import Link, links_among, relinked
 from ._storages import StorageReader, StorageWriter, View
 
 _ADOPTED = "+"  # Begins the path of adopted data, which is made anew where a rank lacks it.
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
+_PLAIN_CONTAINERS = list, dict, collections.deque, collections.Counter, types.SimpleNamespace, np.ndarray
+
+FindVacant = Callable[[list[tuple[Any, Any]], list[Any]], set[int]]  # See `Vacancies`.
 
 
 class _Found(NamedTuple):
@@ -48,6 +55,7 @@ class Inventory:
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
         self._adopted: dict[str, Any] = {}  # Likewise.
+        self._has_frozen_sets = False  # Whether a walk has met one.
         self.older: Inventory | None = None  # Reads the commit of an older format that the job has begun with.
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
@@ -112,11 +120,18 @@ class Inventory:
         """Those of these classes, by their paths."""
         return {path: each for path, each in self._originals.items() if isinstance(each, classes)}
 
-    def pack(self, storages: StorageWriter, extra: Any = None, others: Iterable[Inventory] = ()) -> bytearray:
+    def pack(
+        self,
+        storages: StorageWriter,
+        extra: Any = None,
+        others: Iterable[Inventory] = (),
+        find_vacant: FindVacant | None = None,
+    ) -> bytearray:
         """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it."""
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
+        paths |= self._inherited_paths(found, paths, find_vacant) if find_vacant else {}
         links = self._links(found)
         linked = {id(each) for link in links for each in link[:2]}
         listed = [each for each in found if id(each.value) in linked or self._is_listed(each, paths)]
@@ -127,16 +142,26 @@ class Inventory:
         if not self.allow_pickle:
             _values.check_loadable(data, kinds.from_plain, lambda number: listed[number].value)
         numbered = [(apart[id(view)], apart[id(owner)], *place) for view, owner, *place in links]
+        for each in found if self._has_frozen_sets else ():
+            if each.kind not in (kinds.OPAQUE, kinds.FOREIGN, kinds.SCRIPT):
+                remake_frozen_sets_in(each.value)
         return _values.dumps((index, data, *numbered))
 
     def unpack(
-        self, packed: Any, buffers: Mapping[str, Any], is_anothers: bool = False, only_trained: bool = False
+        self,
+        packed: Any,
+        buffers: Mapping[str, Any],
+        is_anothers: bool = False,
+        only_trained: bool = False,
+        made: dict[int, Any] | None = None,
     ) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
-        `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers."""
+        `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers.
+        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
-        objects = [object() if (own := self._original_at(path)) is None else own for path in paths]
+        owns = [made.get(at) if made and not path else self._original_at(path) for at, path in enumerate(paths)]
+        objects = [object() if own is None else own for own in owns]
 
         spared = {at for at, each in enumerate(objects) if only_trained and id(each) in self._untrained}
 
@@ -147,7 +172,7 @@ class Inventory:
 
         def make_missing(entries: list[tuple[int, Any, Any]], are_composite: bool) -> None:
             for number, kind, saved in entries:
-                if isinstance(kind, kinds.Composite) == are_composite and not self._has(paths[number], kind, saved):
+                if isinstance(kind, kinds.Composite) == are_composite and not self._fits(owns[number], kind, saved):
                     if kind is kinds.PICKLED and object in map(type, saved[2]):  # Its arguments have been made since.
                         saved = next(each for at, _, each in read()[0] if at == number)
                     objects[number] = kind.make(saved)
@@ -175,6 +200,9 @@ class Inventory:
         for own, kind, saved in holders:
             if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
                 kind.put(own, saved)
+        if made is not None:
+            outside = {id(each.value) for each in self._walk(None, skips=_is_program_made)}
+            made.update((at, each) for at, each in enumerate(objects) if id(each) in outside)
         return extra
 
     def _check_set(self, value: Any, members: Any) -> None:
@@ -219,10 +247,8 @@ class Inventory:
     def _original_at(self, path: str) -> Any:
         return self._adopted.get(path, self._originals.get(path))
 
-    def _has(self, path: str | None, kind: kinds.Kind, saved: Any) -> bool:
-        if path is None or (own := self._original_at(path)) is None:
-            return False
-        return self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
+    def _fits(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
+        return own is not None and self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
 
     def _walk(
         self, extra: Any, only: list[Any] | None = None, skips: Callable[[Any], bool] | None = None
@@ -238,6 +264,7 @@ class Inventory:
             value, path, is_held, is_lent = queue.pop()
             try:
                 if id(value) in found or (skips and skips(value)) or (kind := self._kind_of(value)) is None:
+                    self._has_frozen_sets |= type(value) is frozenset
                     continue
                 contents = self._read(kind, value)
             except kinds.Refusal as reason:
@@ -268,11 +295,29 @@ class Inventory:
                     paths[id(value)] = path
         return paths
 
+    def _inherited_paths(self, found: list[_Found], paths: dict[int, str], find_vacant: FindVacant) -> dict[int, str]:
+        """The same for the parts of the models and optimizers that have taken another's place."""
+        holders = ((each.value, paths.get(id(each.value))) for each in found if isinstance(each.kind, kinds.Holder))
+        replaced = {path: old for new, path in holders if path and (old := self._original_at(path)) is not new}
+        within, heirs = tuple(path + sign for path in replaced for sign in ".["), {}
+        for each in found if replaced else ():
+            if id(each.value) not in paths and each.path.startswith(within):
+                path = _ADOPTED + each.path if _ADOPTED + each.path in self._adopted else each.path
+                if id(old := self._original_at(path)) not in paths and _may_hold(old, each):
+                    heirs[path] = old, each.value
+        vacant = find_vacant(list(heirs.values()), list(replaced.values()))
+        return {id(new): path for path, (old, new) in heirs.items() if id(old) in vacant}
+
     def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
         """Whether it gets an entry. Anything else is written where it is referred to, and comes back as a copy."""
         if isinstance(found.kind, kinds.Container) and id(found.value) not in paths:
             has_tensors = found.kind is kinds.TABLE and any(isinstance(key, torch.Tensor) for key in found.value)
-            return has_tensors or type(found.value) is set
+            # `train` may name it between the two loads of a commit.
+            has_fixed_place = found.path in self._originals or found.path.removeprefix("state.") in self.root
+            may_be_named = has_fixed_place and not found.is_held and type(found.value) in _PLAIN_CONTAINERS
+            # `pickle` would call that while the object is still empty.
+            has_getattr = found.kind is kinds.PICKLED and hasattr(type(found.value), "__getattr__")
+            return has_tensors or may_be_named or has_getattr or type(found.value) is set
         if found.kind is kinds.OPAQUE:
             return not (self.allow_pickle and found.contents.is_picklable)
         return found.kind is not kinds.FROZEN
@@ -344,6 +389,26 @@ class SideInventory(Inventory):
         return super()._entry_of(found, paths, storages)
 
 
+class _Copier(Inventory):
+    """A `defaultdict` whose factory only the program has becomes a `dict`."""
+
+    def _read(self, kind: kinds.Kind, value: Any) -> Any:
+        lacks_factory = type(value) is collections.defaultdict and kind.make(kind.saved(value)) is None
+        return dict(value) if lacks_factory else kind.read(value)
+
+    def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
+        return type(found.value) is collections.defaultdict or super()._is_listed(found, paths)
+
+
+def copy_of(data: Any, allow_pickle: bool) -> Any:
+    """A deep copy, made as a replacement would. `copy.deepcopy` fails on some objects that commits can hold."""
+    copier = _Copier({}, allow_pickle)
+    copier.root["lost_ranks"] = data
+    packed = copier.pack(storages := StorageWriter())
+    copier.unpack(packed, storages.buffers())
+    return copier.root["lost_ranks"]
+
+
 def _joined(path: str, name: Any) -> str:
     return f"{path}.{name}" if type(name) is str and name.isidentifier() else f"{path}[{name!r}]"
 
@@ -370,6 +435,19 @@ def _turn_of(number: int, kind: int) -> tuple[int, int]:
 def _is_trained(value: Any) -> bool:
     classes = torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer, kinds.SCHEDULER
     return isinstance(value, classes) or (isinstance(value, torch.Tensor) and value.requires_grad)
+
+
+def _is_program_made(value: Any) -> bool:
+    return hasattr(type(value), "load_state_dict")
+
+
+def _may_hold(old: Any, new: _Found) -> bool:
+    if type(old) is not type(new.value) or not _is_original(new):
+        return False
+    if new.kind is not kinds.DENSE or kinds.kind_of(old) is not kinds.DENSE:
+        return type(old) in (list, dict)
+    is_special = kinds.is_tied(old) or kinds.is_tied(new.value) or any(kinds.hook_tables_of(old))
+    return not is_special and (old.shape, old.dtype) == (new.value.shape, new.value.dtype)
 
 
 def _has_graph(value: Any) -> bool:

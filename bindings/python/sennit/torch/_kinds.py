@@ -9,7 +9,6 @@ import copyreg
 import dataclasses
 import hashlib
 import io
-import operator
 import pickle
 import random
 import sys
@@ -21,7 +20,7 @@ import numpy as np
 import torch
 
 from .. import _values
-from .._hash_tables import check_for_dict
+from .._hash_tables import check_for_dict, lasting_order
 from ._state import State
 
 Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
@@ -116,14 +115,10 @@ class Collection(Container):
         return () if isinstance(contents, (set, bytearray)) else _numbered(contents)
 
     def saved(self, contents: Any) -> Any:
-        """A set's order depends on its history. So it is refilled now as a restore would, from a tuple that keeps its
-        order if that is possible, and else gives the same one at every commit."""
+        """A set's order depends on its history. So it is refilled now as a restore would."""
         if not isinstance(contents, set):
             return copy.copy(contents)
-        members = tuple(contents)
-        if any(map(operator.is_not, members, set(members))):
-            members = tuple(sorted(members, key=hash))
-        self.put(contents, members)
+        self.put(contents, members := lasting_order(contents))
         return members
 
     def make(self, saved: Any) -> Any:
@@ -341,8 +336,13 @@ class Attributes(Holder):
 
     def mark(self, value: Any, contents: Any) -> Any:
         """Pruning and the older normalizations of weights work by hooks."""
-        hooks = map(type, getattr(value, "_forward_pre_hooks", {}).values())
-        return [each for each in hooks if each.__module__.startswith("torch.nn.utils")]
+        hooks, pruning = (
+            getattr(value, "_forward_pre_hooks", {}).values(),
+            _class("torch.nn.utils.prune", "BasePruningMethod"),
+        )
+        masks = {each._tensor_name: type(each).apply_mask for each in hooks if isinstance(each, pruning)}
+        others = (type(each) for each in hooks if not isinstance(each, pruning))
+        return masks, [each for each in others if each.__module__.startswith("torch.nn.utils")]
 
 
 class Script(Holder):

@@ -176,7 +176,9 @@ class State:
             sample = sample_in(own, dealer, self._keeper.older_ranks or dealer.ranks)
             own["sample"] = len(dealer.dataset) if sample is None else sample
             if is_committed and sample is None:
-                batch, *_ = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch))
+                batch, *_ = next(
+                    dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch)
+                )
                 end: Any = EndOfEpoch(self._keeper.reload)
                 yield batch._replace(begins_epoch=False, ends_epoch=end)
                 end.end_round()

@@ -14,8 +14,8 @@ static const Scenarios kTable{
     {.name = "torch_ctrl_c_becomes_runtime_error", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 30 2 ctrl_c_in_backward.py $1; has + 'saved the model'; }
-      control trial gloo
-      trial sennit
+      control trial before
+      trial within
     )sh"},
 
     // In the control, each of 40,000 messages waits for several of gloo's threads to get a core.

@@ -1,27 +1,44 @@
-"""Rank 0 gets Ctrl-C while `backward` waits for rank 1's gradients."""
+"""Rank 0 gets Ctrl-C `before` a `backward`, or `within` one that waits for rank 1's gradients."""
 
 import os
 import signal
 import sys
 import threading
 import time
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
 
 import sennit.torch  # noqa: F401
 
+is_due, pressed = threading.Event(), Path(f"pressed.{sys.argv[1]}")
+
+
+def press() -> None:
+    is_due.wait()
+    time.sleep(0.2)
+    os.kill(os.getpid(), signal.SIGINT)
+    time.sleep(0.4)
+    pressed.touch()
+
+
+def wait_until_pressed() -> None:
+    while not pressed.exists():
+        time.sleep(0.01)
+
+
 signal.signal(signal.SIGINT, signal.default_int_handler)
-dist.init_process_group(sys.argv[1])
+dist.init_process_group("sennit")
 ddp = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 4))
+for _ in range(3):
+    ddp(torch.ones(4)).sum().backward()
+loss = ddp(torch.ones(4)).sum()
+threading.Thread(target=press).start() if dist.get_rank() == 0 else wait_until_pressed()
 try:
-    for step in range(4):
-        loss = ddp(torch.ones(4)).sum()
-        if step == 3 and dist.get_rank() == 0:
-            threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
-        elif step == 3:
-            time.sleep(0.6)
+    is_due.set()
+    if sys.argv[1] == "within":
         loss.backward()
-    time.sleep(0.1)
+    wait_until_pressed()
 except KeyboardInterrupt:
     print("saved the model on the way out")

@@ -3,6 +3,7 @@
 The case's first word names the loop. A second word names the trigger, and without one the loop is the control.
 """
 
+import collections
 import copy
 import os
 import random
@@ -224,20 +225,26 @@ def normalizing() -> None:
 
 class Meters:
     def __init__(self) -> None:
-        self.meters = {"loss": 0.0}
+        self.meters: dict[str, Normalizer] = collections.defaultdict(Normalizer)
 
-    def __getattr__(self, name: str) -> float:
+    def __getattr__(self, name: str) -> Normalizer:
         if name not in self.meters:
             raise AttributeError(name)
         return self.meters[name]
 
 
 def shrinking() -> None:
-    def train(state: State) -> None:
-        for _ in state.steps(16):
-            strike(state)
+    def table_of(kept: Any) -> Any:
+        return kept.meters if has("meters") else kept
 
-    run(train, {"allow_pickle": True, "wait_for_replacements": 0}, kept=Meters() if has("meters") else Normalizer())
+    def train(state: State) -> int:
+        for _ in state.steps(16):
+            trial.meet_failure(state.step == 7)
+            table_of(state.kept)["loss"](data)
+        return sum(table_of(each["kept"])["loss"].count for each in (vars(state), *state.lost_ranks))
+
+    table = collections.defaultdict(lambda: Normalizer()) if has("factory") else {"loss": Normalizer()}
+    run(train, {"allow_pickle": True, "wait_for_replacements": 0}, kept=Meters() if has("meters") else table)
 
 
 def validating() -> None:

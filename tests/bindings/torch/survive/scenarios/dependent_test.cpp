@@ -35,12 +35,10 @@ const Scenarios kTable{
     exact("batches_workers_see_newer_data_set", "augmenting", {"augmenting+workers"}),
     exact("survive_reorders_sets", "labelling", {"labelling+unsorted"}),
     exact("survive_replaces_pickled_object", "normalizing", {"normalizing+named"}),
-    {.name = "shrinking_cannot_copy_pickled_object",
-     .open = "The survivor dies of a RecursionError in deepcopy",
-     .script = R"sh(
+    {.name = "shrinking_cannot_copy_pickled_object", .cases = {"meters", "factory"}, .script = R"sh(
       source $here/compare.sh
       control weights dependent shrinking 1
-      weights dependent shrinking+meters 1
+      is "$(weights dependent shrinking+$1 1)" '* 16 23 *'
     )sh"},
     exact("survivor_keeps_gradients_off", "validating", {"validating+switch"}),
 };

@@ -76,11 +76,15 @@ static const Scenarios kTable{
       control has 1 '^(OK|FAILED \(failures=1\))$'
       has 1 '^OK$'
     )sh"},
-    {.name = "survive_reorders_frozen_sets", .open = "A frozenset comes back in another order", .script = R"sh(
-      logged $python $here/hidden_state.py FrozenSet
-      control has 1 '^(OK|FAILED \(failures=1\))$'
-      has 1 '^OK$'
-    )sh"},
+    {.name = "survive_reorders_frozen_sets",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py FrozenSet"},
+    {.name = "survive_detaches_renamed_parts",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py Renamed"},
+    {.name = "survive_refuses_iterative_pruning",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py Pruning"},
     {.name = "a_change_at_any_place_of_a_loop_is_exact",
      .cases = {"steps+seldom+phases", "between_epochs+within_epochs"},
      .versions = {kDebian, kLatestTorch},

@@ -4,6 +4,7 @@ refused without a fault, or else end as a run in one piece does, in a survivor a
 import collections
 import concurrent.futures
 import contextlib
+import copy
 import dataclasses
 import functools
 import gc
@@ -19,6 +20,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
+from torch.nn.utils import prune
 from torch.utils.data import DataLoader, Subset, SubsetRandomSampler, WeightedRandomSampler
 
 import sennit
@@ -677,13 +679,92 @@ class Unseen(Trials):
             self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
 
 
+@dataclasses.dataclass(frozen=True)
+class Labels:
+    left: frozenset[int]
+
+
 class FrozenSet(Trials):
     def test_it_keeps_its_order(self) -> None:
-        def train(state: State) -> None:
-            state.left = frozenset(range(7, 16, 8))
-            loop(state, lambda: noise() * list(state.left).index(7))
+        def train(wrap: Any, unwrap: Any, state: State) -> None:
+            for number in state.steps(STEPS):
+                for owner in state, state.model:
+                    if number % 3 == 0:
+                        owner.held = wrap(frozenset(range(7, 16 + 8 * number, 8)))
+                    step(state, noise() * list(unwrap(owner.held)).index(7))
 
-        self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
+        for wrap, unwrap in (
+            (frozenset, frozenset),
+            (Labels, lambda held: held.left),
+            (lambda each: [(each,)], lambda held: held[0][0]),
+            (lambda each: {each: 0}, min),
+            (lambda each: {each}, min),
+        ):
+            self.expect_exact(functools.partial(train, wrap, unwrap))
+
+
+class Renamed(Trials):
+    """`train` names a part of the state before its loop, and again when a round has replaced that."""
+
+    def test_an_optimizers_group(self) -> None:
+        def renew(state: State) -> Any:
+            state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
+            return state.optimizer.param_groups[0]
+
+        def train(renews_first: bool, state: State) -> None:
+            group = renew(state) if renews_first else state.optimizer.param_groups[0]
+            for number in state.steps(STEPS):
+                group = renew(state) if number == 1 else group
+                group["lr"] *= 0.9
+                step(state, noise())
+
+        for renews_first in False, True:
+            self.expect_exact(functools.partial(train, renews_first))
+
+    def test_a_teachers_weights(self) -> None:
+        def prepare(state: State) -> None:
+            state.teacher = copy.deepcopy(state.model)
+
+        def train(keeps_first: bool, state: State) -> None:
+            weights = state.teacher.state_dict()
+            for number in state.steps(STEPS):
+                if number == 1:
+                    prepare(state)
+                    weights = weights if keeps_first else state.teacher.state_dict()
+                step(state, noise() + weights["0.bias"] + state.teacher[0].bias.data)
+                weights["0.bias"] += not keeps_first
+
+        for keeps_first in False, True:
+            self.expect_exact(functools.partial(train, keeps_first), prepare)
+
+    def test_data(self) -> None:
+        def prepare(make: Any, state: State) -> Any:
+            state.sums = make([0.0])
+            return state.sums
+
+        def train(make: Any, state: State) -> None:
+            sums = state.sums
+            for number in state.steps(STEPS):
+                sums = prepare(make, state) if number == 1 else sums
+                sums[0] += 1
+                step(state, noise() / float(state.sums[0] + 1))
+
+        for make in list, collections.deque, np.array, torch.tensor, lambda each: dict(enumerate(each)):
+            self.expect_exact(functools.partial(train, make), functools.partial(prepare, make))
+
+
+class Pruning(Trials):
+    def test_it_may_be_repeated(self) -> None:
+        def train(name: str, state: State) -> None:
+            for _ in state.steps(STEPS):
+                prune.l1_unstructured(state.model[0], name, 0.2)
+                step(state, noise())
+
+        def prepare(state: State) -> None:
+            prune.identity(state.model[0], "weight")
+
+        self.expect_exact(functools.partial(train, "weight"), prepare)
+        self.expect_refused("other hooks", functools.partial(train, "bias"), prepare)
 
 
 gc.freeze()  # Each of these hundreds of loops looks through all other objects.

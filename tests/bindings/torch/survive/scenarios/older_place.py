@@ -31,4 +31,6 @@ def train(state: State) -> None:
 
 
 told = {"sample": 64} if "told" in words else {}
-survive(train, State(model=model, optimizer=optimizer, schedule=schedule, **told), folder=folder, wait_for_replacements=0)
+survive(
+    train, State(model=model, optimizer=optimizer, schedule=schedule, **told), folder=folder, wait_for_replacements=0
+)
