@@ -11,12 +11,15 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |
 | [old_folder_on_other_size_loses_place](old_folder_on_other_size_loses_place.md) | fixed | An earlier folder lost its place in a job of another size |
 | [old_folder_refuses_ordinary_epoch_loops](old_folder_refuses_ordinary_epoch_loops.md) | fixed | Earlier folders of ordinary loops were refused |
+| [old_folder_revives_deleted_state](old_folder_revives_deleted_state.md) | open | An attribute that an earlier release's loop had deleted comes back |
 | [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
 | [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | fixed | After a failure, a variable named a part that had left the state |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
+| [training_folder_decays_on_own_disks](training_folder_decays_on_own_disks.md) | fixed | A training folder was lost after its disks were replaced in turn |
+| [training_folder_lacks_its_beginning](training_folder_lacks_its_beginning.md) | fixed | A disk that was full at first left a folder without its beginning |
 | [ulfm_rget_accumulate_succeeds_at_dead_rank](ulfm_rget_accumulate_succeeds_at_dead_rank.md) | fixed | Under ULFM, `MPI_Rget_accumulate` succeeded at a dead rank |
 | [ulfm_failed_lock_stays_held](ulfm_failed_lock_stays_held.md) | fixed | Under ULFM, a lock that reported a failure was held |
 | [restart_in_range_joins_late](restart_in_range_joins_late.md) | open | In a crowded range of ports, a restarted rank can take 9 s or more to join |

@@ -30,6 +30,8 @@ from ._wrappers import Record, Wrappers
 T = TypeVar("T")
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
+_NO_BEGINNING = """the folder lacks the checkpoint "sennit.torch.beginning", so before its loop `train` finds the \
+models of the commit, and not those that its first call found"""
 
 
 class Commits(Keeper):
@@ -53,6 +55,7 @@ class Commits(Keeper):
         self._resizing, self._hooks, self._roll_call = resizing, hooks or Hooks(state), roll_call
         self._checkpoint, self._wrappers, self._may_shrink = checkpoint, wrappers, may_shrink
         self._beginning, self._state, self._has_folder = beginning, state, has_folder
+        self._disk_lacks_beginning = False
         self._shows_beginning = False  # Whether the models are still as they were at the beginning.
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
@@ -117,6 +120,10 @@ class Commits(Keeper):
             self._shows_beginning = True
         if not has_beginning or added:
             self._save_beginning()
+        else:
+            self._flush_beginning()  # The job may have other disks now.
+        if "names" in restored and self._resumed and not beginning:
+            warnings.warn(_NO_BEGINNING, RuntimeWarning, stacklevel=3)
         self._note_first_draws()
         return True
 
@@ -200,6 +207,8 @@ class Commits(Keeper):
                 self._vote(True, wait, str(error))  # The others would outlive this rank, and its replacements.
             raise
         self._vote(True, wait)
+        if self._disk_lacks_beginning:
+            self._flush_beginning()
         with self._resizing.if_due(most_ranks) if self._resizing else contextlib.nullcontext(False) as resizes:
             (self._checkpoint.save if wait or resizes else self._checkpoint.begin_save)(**packed)
 
@@ -213,6 +222,8 @@ class Commits(Keeper):
         code after the loop may use."""
         self._vote(commits=False)
         self._checkpoint.end_save()
+        if self._disk_lacks_beginning:
+            self._flush_beginning()
         all_have_ended = self._has_folder and self._roll_call and self._roll_call.all_say(self._end is not None)
         if all_have_ended and self._end:
             self._checkpoint.save(**self._end)
@@ -247,8 +258,8 @@ class Commits(Keeper):
             self._state.require_named_in(beginning["state"], list(added.values()))
         return added
 
-    def _flush(self, checkpoint: Checkpoint) -> None:
-        """A full disk must not cost the program the model that it has just trained."""
+    def _flush(self, checkpoint: Checkpoint) -> bool:
+        """Returns whether it has succeeded. A full disk must not cost the program its trained model."""
         try:
             if self._has_folder:
                 checkpoint.flush()
@@ -256,11 +267,18 @@ class Commits(Keeper):
             raise
         except Error as error:
             warnings.warn(str(error), RuntimeWarning, stacklevel=4)
+            return False
+        return True
 
     def _save_beginning(self) -> None:
         self._beginning.skip_alike()
         self._beginning.save(**self._snapshot())
-        self._flush(self._beginning)  # So that no commit is on disk without it.
+        self._flush_beginning()
+
+    def _flush_beginning(self) -> None:
+        """Each commit repeats this until it succeeds, so that none stays on disk without the beginning."""
+        if self._has_folder and self._roll_call:
+            self._disk_lacks_beginning = not self._roll_call.all_say(self._flush(self._beginning))
 
     def _snapshot(self) -> dict[str, Any]:
         storages, inventories = StorageWriter(), self._inventories

@@ -161,6 +161,34 @@ const Scenarios kTable{
     older_place("old_folder_on_other_size_loses_place", {"18 1 amid 256", "16 1 finished 256"}),
     older_place("old_folder_refuses_ordinary_epoch_loops",
                 {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "13 2 finished 257"}),
+    // Two machines have their own disks, which are replaced in turn between jobs.
+    {.name = "training_folder_decays_on_own_disks", .seconds = 15, .cores = 2, .script = R"sh(
+      lab 2
+      mkdir scratch disk{0,1}
+      train() {
+        for host in 0 1; do
+          netlab on $host unshare -m sh -c 'mount --bind "$0" "$tmp/scratch" && exec "$@"' $tmp/disk$host timeout 150 \
+            $sennit run --name job$1 -n 2 --nodes 2 --node-rank $host --root h0:$((7000 + $1)) -- \
+            $python $here/anchored.py $tmp/scratch/run $(($1 + 5)) &
+        done >$log 2>&1
+        wait
+        has 2 "^begins at step $1 with the anchor 0.0"
+      }
+      control train 0
+      control rm -r disk0/run
+      control train 5
+      control rm -r disk1/run
+      train 10
+    )sh"},
+    // The disk is full until step 3 of the first job.
+    {.name = "training_folder_lacks_its_beginning", .seconds = 10, .cores = 2, .script = R"sh(
+      control mount --mkdir -t tmpfs -o size=4m tmpfs disk
+      cat /dev/zero >disk/ballast
+      control logged job 150 -n 2 -- $python $here/anchored.py disk/run 5 disk/ballast
+      control has + 'No space left'
+      must logged job 150 -n 2 -- $python $here/anchored.py disk/run 10
+      has 2 '^begins at step 5 with the anchor 0.0'
+    )sh"},
     // The first kill comes before the later job has committed.
     {.name = "resume_drops_added_state",
      .cases = {"older 6", "own 4", "own 10"},
