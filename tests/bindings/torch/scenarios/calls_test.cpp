@@ -18,7 +18,7 @@ static const Scenarios kTable{
       trial within
     )sh"},
 
-    // In the control, each of 40,000 messages waits for several of gloo's threads to get a core.
+    // A queue of the default depth holds 32,768 sends.
     {.name = "torch_isend_limit",
      .versions = {kDebian, kLatestTorch},
      .seconds = 30,
@@ -26,8 +26,8 @@ static const Scenarios kTable{
      .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 40 2 many_isends.py $1; has + '^all arrived'; }
-      control trial gloo
-      trial sennit
+      control trial 30000
+      trial 40000
     )sh"},
 
     {.name = "torch_second_init_ignores_rank", .versions = {kDebian, kLatestTorch}, .script = R"sh(
