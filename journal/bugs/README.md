@@ -16,8 +16,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
+| [survive_cannot_restore_thin_shard](survive_cannot_restore_thin_shard.md) | fixed | A tensor-parallel layer with one output could not be restored |
+| [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |
 | [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | fixed | After a failure, a variable named a part that had left the state |
+| [survive_keeps_old_functions](survive_keeps_old_functions.md) | fixed | A failure undid the functions that a loop had set |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
+| [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
+| [survive_zip_skips_batch](survive_zip_skips_batch.md) | fixed | A stream that was zipped with the loop lost a batch at each failure |
 | [training_folder_decays_on_own_disks](training_folder_decays_on_own_disks.md) | fixed | A training folder was lost after its disks were replaced in turn |
 | [training_folder_lacks_its_beginning](training_folder_lacks_its_beginning.md) | fixed | A disk that was full at first left a folder without its beginning |
 | [ulfm_rget_accumulate_succeeds_at_dead_rank](ulfm_rget_accumulate_succeeds_at_dead_rank.md) | fixed | Under ULFM, `MPI_Rget_accumulate` succeeded at a dead rank |

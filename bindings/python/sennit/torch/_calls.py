@@ -412,4 +412,5 @@ class Calls:
         if channel.voting_thread is not None:
             others = (member for member in range(self.size) if member != self.rank)
             operation.senders = list(others) if peer == ANY_PEER else [channel.ranks.index(peer)]
+            channel.receives.add(operation)
         return operation

@@ -57,6 +57,7 @@ class Channel:
         self.has_lost_a_rank = False  # Whether an operation has failed with `PeerFailed`.
         self.has_given_up = False  # Whether a collective could not start here, which has failed the others'.
         self.unfinished: dict[int, Operation] = {}  # The collectives that have not ended, by their numbers.
+        self.receives: set[Operation] = set()  # Under `survive`, those that have not ended.
         self.abandoned_sends: set[tuple[int, int]] = set()  # The peers and tags of those that have timed out.
         self._label, self._finishers = label, finishers
         self._watches: dict[int, Request[Completion]] = {}

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import numpy as np
@@ -14,11 +14,13 @@ from .. import _values
 from ..checkpoint import Checkpoint, Restored
 from ..errors import Error, PeerFailed
 from . import _formats
+from ._functions import Functions
 from ._hooks import Hooks
 from ._inventory import Inventory, copy_of
-from ._kinds import GENERATOR, GENERATOR_CLASSES, from_plain, to_plain
+from ._kinds import GENERATOR, GENERATOR_CLASSES, HOLDER, from_plain, kind_of, to_plain
 from ._lost_state import LostState
-from ._place import Place
+from ._operation import Receive
+from ._place import Place, require_first_in_zip
 from ._reach import Reach
 from ._resizing import Resizing
 from ._roll_call import RollCall
@@ -62,6 +64,7 @@ class Commits(Keeper):
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
         self._made: dict[int, Any] = {}  # The data that its loads have made, likewise.
         self._vacancies: Vacancies | None = None  # From when the loop begins.
+        self._functions: dict[str, Functions] = {}  # Likewise, for each inventory.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
         self._added: dict[str, Any] = {}  # The attributes of the state that are newer than that commit's job.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
@@ -175,6 +178,11 @@ class Commits(Keeper):
             )
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
+        iterables = (
+            each for inventory in self._inventories.values() for each in inventory.originals(Iterable).values()
+        )
+        if any(kind_of(each) is HOLDER for each in iterables):
+            require_first_in_zip()
         self._wrappers.begin_loop()
         vacancies = Vacancies(self._wrappers.parameters())
         for name, inventory in self._inventories.items():
@@ -187,6 +195,7 @@ class Commits(Keeper):
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()
         self._made, self._vacancies = {}, vacancies
+        self._functions = {name: Functions(each.by_path()) for name, each in self._inventories.items()}
         return resumed is not None
 
     def reload(self) -> Callable[[], Any]:
@@ -197,7 +206,7 @@ class Commits(Keeper):
         return self.watch(list(self._state.originals(torch.nn.Parameter).values()))
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
-        self._older = None
+        self._older, pending = None, self._roll_call.pending() if self._roll_call else []
         try:
             self._place.check()
             self._lost_state.check()
@@ -207,6 +216,9 @@ class Commits(Keeper):
                 self._vote(True, wait, str(error))  # The others would outlive this rank, and its replacements.
             raise
         self._vote(True, wait)
+        if pending and self._roll_call:  # Only the vote shows that the other ranks have done their part.
+            self._roll_call.finish(pending)
+            packed = self._pack()
         if self._disk_lacks_beginning:
             self._flush_beginning()
         with self._resizing.if_due(most_ranks) if self._resizing else contextlib.nullcontext(False) as resizes:
@@ -214,7 +226,11 @@ class Commits(Keeper):
 
     def end_loop(self) -> None:
         if self._has_folder:
+            for each in self._roll_call.pending() if self._roll_call else ():
+                if not isinstance(each, Receive):
+                    each.finish()
             self._hooks.end_loop()
+            self._functions.clear()
             self._end = _copied(self._pack())
 
     def finish(self) -> None:
@@ -299,7 +315,9 @@ class Commits(Keeper):
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
-            packed[name] = inventory.pack(storages, own, self._inventories.values(), self._vacancies)
+            packed[name] = inventory.pack(
+                storages, own, self._inventories.values(), self._vacancies, self._functions.get(name)
+            )
         packed |= {"registered": self._hooks.registered(), "hooks": self._hooks.record()}
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         return packed | storages.buffers()

@@ -78,6 +78,9 @@ class Inventory:
     def objects(self) -> list[Any]:
         return [each.value for each in self._walk(None)]
 
+    def by_path(self) -> dict[str, Any]:
+        return {each.path: each.value for each in self._walk(None)}
+
     def path_of(self, value: Any) -> str:
         return self._paths.get(id(value), "")
 
@@ -126,8 +129,10 @@ class Inventory:
         extra: Any = None,
         others: Iterable[Inventory] = (),
         find_vacant: FindVacant | None = None,
+        check: Callable[[str, Any], None] | None = None,
     ) -> bytearray:
-        """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it."""
+        """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it.
+        `check` is shown each object, after its path."""
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
@@ -136,6 +141,9 @@ class Inventory:
         linked = {id(each) for link in links for each in link[:2]}
         listed = [each for each in found if id(each.value) in linked or self._is_listed(each, paths)]
         entries = tuple(self._entry_of(each, paths, storages) for each in listed)
+        if check:
+            for each in listed:
+                check(each.path, each.value)
         apart = {id(each.value): number for number, each in enumerate(listed)}
         index = _values.dumps([paths.get(id(each.value)) for each in listed])
         data = _values.dumps((entries, extra), self.allow_pickle, kinds.to_plain, apart)

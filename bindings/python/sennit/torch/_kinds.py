@@ -287,7 +287,8 @@ class Sharded(Composite):
         return type(like).from_local(local.detach(), like.device_mesh, like.placements, shape=shape, stride=stride)
 
     def put(self, own: Any, saved: Any) -> None:
-        own._local_tensor.data.copy_(saved[4].data)
+        local, elements = own._local_tensor.data, saved[4].data
+        local.copy_(elements.clone() if local.data_ptr() == elements.data_ptr() else elements)  # `build` makes a view.
         super().put(own, saved)
 
 

@@ -121,6 +121,9 @@ class Collective(Operation):
             self.give_up(self.timeout)
         return self.ended
 
+    def late_ranks(self, is_aborted: bool = False) -> list[int]:
+        return self.channel.ranks_before_call(self._number, is_aborted)
+
     def _end(self, outcome: Any, error: Error | None) -> None:
         super()._end(outcome, error)
         self.channel.unfinished.pop(self._number, None)
@@ -130,7 +133,7 @@ class Collective(Operation):
         fault, so all ranks look for who is."""
         if not isinstance(error, (TimedOut, Canceled)) and error.code != "revoked":
             return ""
-        late = self.channel.ranks_before_call(self._number, is_aborted=not isinstance(error, TimedOut))
+        late = self.late_ranks(is_aborted=not isinstance(error, TimedOut))
         if isinstance(error, TimedOut):
             self.channel.abort(self.request)
         if not late:
@@ -183,6 +186,10 @@ class Receive(Operation):
             super().give_up(waited)
         else:
             self.ends_within(math.inf)
+
+    def _end(self, outcome: Any, error: Error | None) -> None:
+        super()._end(outcome, error)
+        self.channel.receives.discard(self)
 
     def _succeed(self, outcome: Completion) -> None:
         assert self.output is not None and isinstance(outcome.peer, int) and outcome.immediate is not None

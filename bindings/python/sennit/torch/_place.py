@@ -3,21 +3,44 @@
 from __future__ import annotations
 
 import dis
+import gc
+import itertools
 import sys
 import threading
 import traceback
 import types
+from typing import Any
+
+from ._state import Loop
 
 _ELSEWHERE = """the state's loop is asked for its rounds by `next`, in several places or on another thread, so a \
 commit could come amid a step. Use the loop in one `for`, and tell by the step when to update. To load ahead, give \
 `state.batches` some `num_workers`"""
 
+_ZIPPED = """`zip` takes a round's data before it asks the state's loop, which commits, so a failure would lose them. \
+Put the loop first, as in `zip(state.steps(count), stream)`"""
+
+_WRAPPERS = enumerate, itertools.islice
 _STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
 
 
 def _frames_of_program() -> list[types.FrameType]:
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     return [each for each in frames if each.f_globals.get("__package__") != __package__]
+
+
+def require_first_in_zip() -> None:
+    """Call while the loop is asked for a round."""
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+
+    def leads_here(iterator: Any) -> bool:
+        iterator = iterator.rounds if type(iterator) is Loop else iterator
+        if isinstance(iterator, types.GeneratorType):
+            return iterator.gi_frame in frames
+        return type(iterator) in _WRAPPERS and any(map(leads_here, gc.get_referents(iterator)))
+
+    if any(leads_here(later) for each in gc.get_objects() if type(each) is zip for later in each.__reduce__()[1][1:]):
+        raise TypeError(_ZIPPED)
 
 
 class Place:

@@ -11,6 +11,7 @@ from ._channel import sends_ahead
 from ._errors import UNEVEN_ROUNDS
 from ._first_state import broadcast_value
 from ._joining import JoinedJob
+from ._operation import Collective, Operation, Receive
 
 _FIRST_LOOK_SECONDS, _LONGEST_GAP_SECONDS = 0.5, 8.0
 
@@ -22,6 +23,7 @@ class RollCall:
     def __init__(self, joined: JoinedJob):
         self._joined = joined
         self.refusal: str | None = None  # It stands even if the program catches it.
+        self._all_were_sent = False  # Whether the last vote has found a send for each receive.
 
     def answer(self, commits: bool, wait: bool, refusal: str | None) -> None:
         """Every rank calls this before each commit, and when `train` has returned. All of them raise any one's
@@ -30,12 +32,33 @@ class RollCall:
         if self.refusal:
             raise RuntimeError(self.refusal)
 
+    def pending(self) -> list[Operation]:
+        """The collectives and receives that may yet write to a tensor."""
+        channels = [group._channel for group in list(self._joined.groups)]
+        operations = [each for channel in channels for each in (*channel.unfinished.values(), *channel.receives)]
+        return [each for each in operations if not each.ended]
+
+    def finish(self, pending: list[Operation]) -> None:
+        """Follows a vote. It leaves out the receives if one may be for a message of a later round."""
+        for each in pending:
+            if (
+                isinstance(each, Collective)
+                and not each.ends_within(_FIRST_LOOK_SECONDS)
+                and (late := each.late_ranks())
+            ):
+                self._joined.revoke()
+                self.refusal = UNEVEN_ROUNDS.format(f"rank {late[0]} commits without having started {each.name}")
+                raise RuntimeError(self.refusal)
+            if self._all_were_sent or not isinstance(each, Receive):
+                each.finish()
+                each.result()
+
     def all_say(self, yes: bool) -> bool:
         return not self._joined.job.world.all_reduce(int(not yes))
 
     def _vote(self, commits: bool, wait: bool, refusal: str | None) -> str | None:
         sends = sends_ahead.get(self._joined.job, 0) if commits else 0
-        job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal, sends > 0)
+        job, votes = self._joined.job, (commits, not commits, wait, not wait, refusal, sends != 0)
         ranks = np.array([job.rank if each else -1 for each in votes], np.int64)
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
         for group in list(self._joined.groups):
@@ -64,4 +87,6 @@ class RollCall:
             return UNEVEN_ROUNDS.format(f"rank {committing} commits where rank {returned} has left `train`")
         if min(waiting, hurrying) >= 0:
             return UNEVEN_ROUNDS.format(f"rank {hurrying} gives `wait=False` where rank {waiting} does not")
-        return _UNRECEIVED if sending >= 0 and job.world.all_reduce(sends) > 0 else None
+        unreceived = job.world.all_reduce(sends) if sending >= 0 else 0
+        self._all_were_sent = unreceived == 0
+        return _UNRECEIVED if unreceived > 0 else None

@@ -51,9 +51,9 @@ class Keeper:
         pass
 
 
-class _Loop(Iterator[T]):
+class Loop(Iterator[T]):
     def __init__(self, rounds: Iterator[T]):
-        self._rounds, self._has_begun = rounds, False
+        self.rounds, self._has_begun = rounds, False
 
     def __iter__(self) -> Iterator[T]:
         if self._has_begun:
@@ -65,7 +65,7 @@ class _Loop(Iterator[T]):
 
     def __next__(self) -> T:
         self._has_begun = True
-        return next(self._rounds)
+        return next(self.rounds)
 
     def __length_hint__(self) -> NoReturn:
         """`list` and its like ask for this first."""
@@ -107,7 +107,7 @@ class State:
                 is_due = self.step % every == 0
             self._keeper.end_loop()
 
-        return _Loop(rounds())
+        return Loop(rounds())
 
     def batches(
         self,
@@ -149,7 +149,7 @@ class State:
                         self._keeper.commit(wait, left)
             self._keeper.end_loop()
 
-        return _Loop(rounds())
+        return Loop(rounds())
 
     def restore(self, **made_by_train: Any) -> None:
         """Adds what only `train` can make, such as a sharded model and its optimizer, to the commits. They get what

@@ -37,6 +37,7 @@ class _Making(NamedTuple):
     options: dict[str, Any]
     construct: Callable[[Any, dict[str, Any]], None]  # Sets it up again, with these options.
     hooks: list[tuple[Any, Any]]  # For communication, each after its state.
+    layout: list[Any]  # That of the learners when it was made.
 
     def hook_names(self) -> list[str]:
         return [hook.__qualname__ for _, hook in self.hooks]
@@ -92,7 +93,11 @@ class Wrappers:
             options = {name: each for name, each in keywords.items() if type(each) in (bool, int, float)}
             others = {name: each for name, each in keywords.items() if name not in options}
             self._makings[wrapper] = _Making(
-                learners, options, lambda new, options: construct(new, module, *arguments, **others | options), []
+                learners,
+                options,
+                lambda new, options: construct(new, module, *arguments, **others | options),
+                [],
+                _layout_of(learners),
             )
             key = id(next(module.parameters()))
             if key in self._awaited:
@@ -153,7 +158,7 @@ class Wrappers:
             reduced if record.reduced is None else record.reduced,
             options if record.options is None else record.options,
         )
-        if wanted == (reduced, options):
+        if wanted == (reduced, options) and making.layout == _layout_of(making.learners):
             return
         kept = [(each, each.requires_grad, each.detach().clone()) for each in record.parameters + record.buffers]
         for number, parameter in enumerate(record.parameters):
@@ -198,6 +203,10 @@ class Wrappers:
                     gradient, parameter.grad = parameter.grad, None
                     parameter.backward(torch.zeros_like(parameter))  # Only this makes the reducer count it as used.
                     parameter.grad = gradient
+
+
+def _layout_of(parameters: list[torch.Tensor]) -> list[Any]:
+    return [(each.dtype, each.shape) for each in parameters]
 
 
 def _record_of(wrapper: Any, unreduced: set[int], making: _Making) -> Record:

@@ -7,6 +7,7 @@ import collections
 import copy
 import os
 import random
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -97,6 +98,57 @@ def renewing() -> None:
             learn(ddp, torch.randn(6, 8), state.optimizer)
             if step % 7 == 6:
                 ddp.eval()
+
+    run(train)
+
+
+def casting() -> None:
+    def train(state: State) -> None:
+        ddp = DistributedDataParallel(model)
+        for step in state.steps(12):
+            strike(state)
+            if step == 3:
+                ddp = DistributedDataParallel(model.double() if has("double") else model)
+            learn(ddp, torch.randn(6, 8).to(model[0].bias), state.plain)
+
+    run(train, plain=torch.optim.SGD(model.parameters(), 0.1))
+
+
+def overlapping() -> None:
+    """Rank 1 is late, so that what rank 0 has started is still pending as it comes to the commit."""
+
+    def train(state: State) -> None:
+        work = None
+        for _ in state.steps(10):
+            strike(state)
+            if work:
+                work.wait()
+            learn(model, torch.randn(6, 8) + (pending := torch.from_numpy(state.pending)))
+            pending.normal_()
+            time.sleep(0.05 * rank)
+            if has("message"):
+                work = dist.isend(pending, 0) if rank else dist.irecv(pending, 1)
+            else:
+                work = dist.all_reduce(pending, async_op=has("sum"))
+        if work:
+            work.wait()
+
+    run(train, pending=torch.zeros(8).numpy().copy())
+
+
+def sharding() -> None:
+    from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+
+    def train(state: State) -> float:
+        torch.manual_seed(0)
+        sharded = nn.Sequential(nn.Linear(8, 12), nn.Linear(12, 1 if has("thin") else 8))
+        mesh = dist.device_mesh.init_device_mesh("cpu", (2,))
+        parallelize_module(sharded, mesh, {"0": ColwiseParallel(), "1": RowwiseParallel()})
+        state.restore(sharded=sharded, learner=(learner := torch.optim.Adam(sharded.parameters())))
+        for _ in state.steps(10):
+            strike(state)
+            loss = learn(sharded, torch.randn(6, 8), learner)
+        return loss
 
     run(train)
 

@@ -7,10 +7,11 @@ namespace sennit::test {
 namespace {
 
 /// The control and the cases are those of dependent.py. Rank 1 is killed in each.
-Scenario exact(const char* name, const char* control, const std::vector<std::string>& cases) {
+Scenario exact(const char* name, const char* control, const std::vector<std::string>& cases,
+               const std::vector<std::string>& versions = {kDebian, kLatestTorch}) {
   return {.name = name,
           .cases = cases,
-          .versions = {kDebian, kLatestTorch},
+          .versions = versions,
           .seconds = 16,
           .cores = 2,
           .script = fmt::format(R"sh(
@@ -25,6 +26,9 @@ const Scenarios kTable{
     exact("survive_wraps_model_as_frozen_at_commit", "thawing", {"thawing+late", "gan", "wrapping_again"}),
     exact("survive_never_reduces_new_parameters", "renewing", {"renewing+head", "renewing+model"}),
     exact("survive_forgets_wrapper_settings", "renewing", {"renewing+switches", "renewing+options"}),
+    exact("survive_stops_reducing_after_cast", "casting", {"casting+double"}),
+    exact("survive_commits_amid_async_collective", "overlapping", {"overlapping+sum", "overlapping+message"}),
+    exact("survive_cannot_restore_thin_shard", "sharding", {"sharding+thin"}, {kLatestTorch}),
     exact("survive_setup_reads_stale_shared_value", "configuring", {"configuring+shared"}),
     {.name = "a_late_communication_hook_is_refused", .script = R"sh(
       ! logged job 90 -n 1 -- $python $here/dependent.py renewing+hook "$(mktemp -d)" || fail "it ran"

@@ -753,6 +753,69 @@ class Renamed(Trials):
             self.expect_exact(functools.partial(train, make), functools.partial(prepare, make))
 
 
+def falling(number: int, total: int) -> float:
+    return 1 - number / total
+
+
+class NewFunctions(Trials):
+    def expect(self, change: Callable[[int, State], None], reason: str) -> None:
+        """The change is made with a 10 before `survive`, and again in a round."""
+
+        def train(value: int, state: State) -> None:
+            loop(state, lambda: (state.step == 1 and change(value, state)) or noise())
+
+        self.expect_exact(functools.partial(train, 10), functools.partial(change, 10))
+        self.expect_refused(reason, functools.partial(train, 20), functools.partial(change, 10))
+
+    def test_a_schedulers_rule(self) -> None:
+        def change(total: int, state: State) -> None:
+            state.schedule = torch.optim.lr_scheduler.LambdaLR(state.optimizer, functools.partial(falling, total=total))
+
+        self.expect(change, "other functions")
+
+    def test_a_method(self) -> None:
+        def change(divisor: int, state: State) -> None:
+            state.model[1].forward = lambda inputs: inputs / divisor
+
+        self.expect(change, "other functions")
+
+    def test_a_new_layers_hook(self) -> None:
+        def change(divisor: int, state: State) -> None:
+            state.model[1] = nn.Linear(4, 1)
+            state.model[1].register_forward_hook(lambda *arguments, divisor=divisor: arguments[-1] / divisor)
+
+        self.expect(change, "other hooks")
+
+
+class Stream:
+    place = 0
+
+    def state_dict(self) -> dict[str, int]:
+        return {"place": self.place}
+
+    def load_state_dict(self, saved: dict[str, int]) -> None:
+        vars(self).update(saved)
+
+    def __iter__(self) -> Any:
+        while True:
+            self.place += 1
+            yield self.place
+
+
+class Zipped(Trials):
+    def test_the_loop_must_come_first(self) -> None:
+        def train(pairs: Any, state: State) -> None:
+            for first, second in pairs(state.steps(STEPS), state.stream):
+                step(state, noise() / (first + second))
+
+        def prepare(state: State) -> None:
+            state.stream = Stream()
+
+        self.expect_exact(functools.partial(train, zip), prepare)
+        for pairs in lambda steps, data: zip(data, steps), lambda steps, data: zip(data, (each for each in steps)):
+            self.expect_refused("Put the loop first", functools.partial(train, pairs), prepare)
+
+
 class Pruning(Trials):
     def test_it_may_be_repeated(self) -> None:
         def train(name: str, state: State) -> None:

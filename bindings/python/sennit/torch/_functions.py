@@ -1,0 +1,66 @@
+"""No commit holds a function. So a loop must leave those of its models and schedulers as it has found them."""
+
+from __future__ import annotations
+
+import functools
+import types
+from typing import Any
+
+import torch
+
+from ._hook_variables import is_of_a_framework
+from ._kinds import SCHEDULER, Fingerprint, Refusal, hook_tables_of
+
+_CHANGED = """the {} at `{}` cannot be committed: a round of the loop has given it other {}, which a failure would \
+undo. Set them before the loop, and let them ask `State` how to act"""
+
+_OWNERS = torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer, SCHEDULER
+
+
+class Functions:
+    """It is given the state's objects by their paths as the loop begins, and is shown them at each commit."""
+
+    def __init__(self, objects: dict[str, Any]):
+        self._owners = {path: each for path, each in objects.items() if isinstance(each, _OWNERS)}
+        self._first = {id(each): _functions_of(each) for each in self._owners.values()}
+
+    def __call__(self, path: str, value: Any) -> None:
+        first = value if id(value) in self._first else self._owners.get(path)
+        if type(first) is not type(value):
+            return
+        if not _are_alike(_functions_of(value), self._first[id(first)]):
+            raise TypeError(_CHANGED.format(type(value).__name__, path, "functions"))
+        # A new parameter is made anew, and anything else is restored into the first.
+        if value is not first and not _are_alike(_hooks_of(value), {} if torch.is_tensor(first) else _hooks_of(first)):
+            raise TypeError(_CHANGED.format(type(value).__name__, path, "hooks"))
+
+
+def _functions_of(owner: Any) -> dict[Any, Any]:
+    """A scheduler's rules, or what stands in for a module's methods."""
+    if isinstance(owner, SCHEDULER):
+        lists = ((name, held if type(held) is list else [held]) for name, held in vars(owner).items())
+        classes = functools.partial, types.MethodType
+        return {(name, at): each for name, held in lists for at, each in enumerate(held) if isinstance(each, classes)}
+    if not isinstance(owner, torch.nn.Module):
+        return {}
+    return {
+        name: each
+        for name, each in vars(owner).items()
+        if callable(each) and callable(method := getattr(type(owner), name, None))
+        if getattr(each, "__func__", None) is not method
+    }
+
+
+def _hooks_of(owner: Any) -> dict[Any, Any]:
+    hooks = (each for table in hook_tables_of(owner) for each in table.values())
+    return dict(enumerate(each for each in hooks if callable(each) and not is_of_a_framework(each)))
+
+
+def _are_alike(some: dict[Any, Any], others: dict[Any, Any]) -> bool:
+    try:
+        return some.keys() == others.keys() and all(
+            each is others[key] or Fingerprint(each).digest == Fingerprint(others[key]).digest
+            for key, each in some.items()
+        )
+    except Refusal:
+        return False
