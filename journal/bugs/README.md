@@ -12,6 +12,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [old_folder_on_other_size_loses_place](old_folder_on_other_size_loses_place.md) | fixed | An earlier folder lost its place in a job of another size |
 | [old_folder_refuses_ordinary_epoch_loops](old_folder_refuses_ordinary_epoch_loops.md) | fixed | Earlier folders of ordinary loops were refused |
 | [old_folder_revives_deleted_state](old_folder_revives_deleted_state.md) | open | An attribute that an earlier release's loop had deleted comes back |
+| [old_folder_steps_scheduler_twice](old_folder_steps_scheduler_twice.md) | fixed | An earlier folder at an epoch's end repeated its last update |
 | [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
 | [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
@@ -22,6 +23,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_keeps_old_functions](survive_keeps_old_functions.md) | fixed | A failure undid the functions that a loop had set |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
+| [survive_without_a_round_takes_folder](survive_without_a_round_takes_folder.md) | fixed | A training job that made no round took the folder over |
 | [survive_zip_skips_batch](survive_zip_skips_batch.md) | fixed | A stream that was zipped with the loop lost a batch at each failure |
 | [training_folder_decays_on_own_disks](training_folder_decays_on_own_disks.md) | fixed | A training folder was lost after its disks were replaced in turn |
 | [training_folder_lacks_its_beginning](training_folder_lacks_its_beginning.md) | fixed | A disk that was full at first left a folder without its beginning |

@@ -62,7 +62,8 @@ class Commits(Keeper):
         self._inventories = {"state": state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
-        self._made: dict[int, Any] = {}  # The data that its loads have made, likewise.
+        self._resumed_position: Any = None  # The position of that commit.
+        self._made: dict[int, Any] = {}  # The data that its loads have made, until the loop begins.
         self._vacancies: Vacancies | None = None  # From when the loop begins.
         self._functions: dict[str, Functions] = {}  # Likewise, for each inventory.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
@@ -192,6 +193,7 @@ class Commits(Keeper):
             self._wrappers.offer_buckets()
             self._wrappers.resume(self._load(resumed))
             self.plan = resumed.get("plan", b"")
+            self._resumed_position = self._position()
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()
         self._made, self._vacancies = {}, vacancies
@@ -204,6 +206,13 @@ class Commits(Keeper):
         self._hooks.put_back(self._older.get("hooks"))
         self._load(self._older)
         return self.watch(list(self._state.originals(torch.nn.Parameter).values()))
+
+    def optimizers(self) -> list[Any]:
+        return [
+            each
+            for inventory in self._inventories.values()
+            for each in inventory.originals(torch.optim.Optimizer).values()
+        ]
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         self._older, pending = None, self._roll_call.pending() if self._roll_call else []
@@ -225,7 +234,7 @@ class Commits(Keeper):
             (self._checkpoint.save if wait or resizes else self._checkpoint.begin_save)(**packed)
 
     def end_loop(self) -> None:
-        if self._has_folder:
+        if self._has_folder and self._position() != self._resumed_position:  # A job that only reads saves nothing.
             for each in self._roll_call.pending() if self._roll_call else ():
                 if not isinstance(each, Receive):
                     each.finish()
@@ -249,6 +258,10 @@ class Commits(Keeper):
         self._own_steps += not self._place.calls
         if self._own_steps > 1:
             raise RuntimeError(f"`train` counts its own steps, so a failure would cost all of them. {USE_STEPS}")
+
+    def _position(self) -> list[Any]:
+        epoch = self._state.root.get("epoch")
+        return [self._state.root["step"], type(epoch) is int and epoch]
 
     def _vote(self, commits: bool, wait: bool = True, refusal: str | None = None) -> None:
         if self._roll_call:

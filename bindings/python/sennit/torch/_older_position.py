@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 
 from ._batches import Dealer
+from ._wrappers import replaced
 
 _UNKNOWN = """the state is at step {}, but has no `epoch` and `sample`, or `epoch` and `batch`, to say where that is \
 in the data. Give `State` a `sample`, which is how many of the epoch's all ranks have used, or go on with \
@@ -38,20 +41,35 @@ def sample_in(attributes: dict[str, Any], dealer: Dealer, ranks: int) -> int | N
 
 
 class EndOfEpoch:
-    """Stands for `ends_epoch` in a round that is made only for the code that ends the epoch. At its first test, the
-    state goes back to the commit. `reload` does that, and gives a function whose value changes with the weights."""
+    """Stands for `ends_epoch` in a round that is made only for the code that ends the epoch. That code begins at the
+    first test after the round's last step of an optimizer, so the state goes back to the commit there. `reload` does
+    that, and gives a function whose value changes with the weights."""
 
     def __init__(self, reload: Callable[[], Callable[[], Any]]):
-        self._reload, self._is_tested = reload, False
+        self._reload, self._is_due = reload, True
+        self._mark: Callable[[], Any] = tuple
+        self._first_mark: Any = ()
 
     def __bool__(self) -> bool:
-        if not self._is_tested:
-            self._is_tested, self._mark = True, self._reload()
+        if self._mark() != self._first_mark:
+            raise RuntimeError(_NO_END)
+        if self._is_due:
+            self._is_due, self._mark = False, self._reload()
             self._first_mark = self._mark()
         return True
 
-    def end_round(self) -> None:
-        if not self._is_tested:
-            self._reload()
-        elif self._mark() != self._first_mark:
-            raise RuntimeError(_NO_END)
+    @contextlib.contextmanager
+    def round(self, optimizers: list[Any]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for each in optimizers:
+                stack.enter_context(replaced(each, "step", self._noting(each.step)))
+            yield
+        bool(self)
+
+    def _noting(self, step: Any) -> Any:
+        @functools.wraps(step)
+        def note(*arguments: Any, **keywords: Any) -> Any:
+            self._is_due = True
+            return step(*arguments, **keywords)
+
+        return note

@@ -41,6 +41,9 @@ class Keeper:
         """See `EndOfEpoch`."""
         return tuple
 
+    def optimizers(self) -> list[Any]:
+        return []
+
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         pass
 
@@ -180,8 +183,8 @@ class State:
                     dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch)
                 )
                 end: Any = EndOfEpoch(self._keeper.reload)
-                yield batch._replace(begins_epoch=False, ends_epoch=end)
-                end.end_round()
+                with end.round(self._keeper.optimizers()):
+                    yield batch._replace(begins_epoch=False, ends_epoch=end)
                 own.update(epoch=self.epoch + 1, sample=0)
         own.setdefault("epoch", 0)
         own.setdefault("sample", 0)

@@ -1,4 +1,4 @@
-"""older_place.py FOLDER SAMPLES [drop_last] [logs] [told]: prints the step and the rate at which three epochs end.
+"""older_place.py FOLDER SAMPLES [drop_last] [logs] [told] [updates]: prints the step and rate after three epochs.
 
 The folder is among the samples in format-1-torch-epochs. Two ranks wrote those, with 256 samples in batches of 32.
 """
@@ -20,6 +20,11 @@ def train(state: State) -> None:
     ddp = torch.nn.parallel.DistributedDataParallel(model)
     for batch in state.batches(torch.randn(int(samples), 8), 32, epochs=3, drop_last="drop_last" in words):
         ddp(batch.data).square().mean().backward()
+        if "updates" in words:
+            if batch.ends_epoch:
+                optimizer.step()
+                schedule.step()
+            continue
         optimizer.step()
         optimizer.zero_grad()
         if batch.ends_epoch:

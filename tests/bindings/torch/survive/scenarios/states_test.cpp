@@ -161,6 +161,19 @@ const Scenarios kTable{
     older_place("old_folder_on_other_size_loses_place", {"18 1 amid 256", "16 1 finished 256"}),
     older_place("old_folder_refuses_ordinary_epoch_loops",
                 {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "13 2 finished 257"}),
+    // The folder's scheduler has made one step, and only the third epoch may add another.
+    {.name = "old_folder_steps_scheduler_twice", .script = R"sh(
+      cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/finished .
+      OMP_NUM_THREADS=1 must logged job 100 -n 2 -- $python $here/older_place.py finished 256 updates
+      has 1 "ends at step 12 and the rate 0.025"
+    )sh"},
+    {.name = "survive_without_a_round_takes_folder", .script = R"sh(
+      control logged job 150 -n 1 -- $python $here/anchored.py run 5
+      control cp -r run before
+      must logged job 150 -n 1 -- $python $here/anchored.py run 0
+      has 1 '^begins at step 5'
+      must diff -r before run
+    )sh"},
     // Two machines have their own disks, which are replaced in turn between jobs.
     {.name = "training_folder_decays_on_own_disks", .seconds = 15, .cores = 2, .script = R"sh(
       lab 2
