@@ -810,6 +810,8 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [cut_off_spare_waits_out_join](cut_off_spare_waits_out_join.md) | fixed |
 | [restart_calls_finished_job_failed](restart_calls_finished_job_failed.md) | fixed |
 | [top_blames_resting_rank](top_blames_resting_rank.md) | fixed |
+| [doctor_misjudges_second_adapter](doctor_misjudges_second_adapter.md) | partly fixed |
+| [top_is_blind_in_recover_and_finish](top_is_blind_in_recover_and_finish.md) | fixed |
 | [top_blames_starved_master](top_blames_starved_master.md) | fixed |
 | [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | fixed |
 | [wrapped_rank_joins_last_job](wrapped_rank_joins_last_job.md) | fixed |

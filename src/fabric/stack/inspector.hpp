@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <vector>
 
 #include "fabric/progress/progress.hpp"
@@ -21,10 +23,13 @@ class Inspector {
   void remove(Stack& stack) { std::erase(stacks_, &stack); }
   const std::vector<Stack*>& stacks() const { return stacks_; }
 
-  /// What `sennit top` must know of a job with teams, where the application's endpoint lists only its own team.
+  /// What `sennit top` must know of a surviving job. The application's endpoint lists only its own team, and nobody
+  /// between two epochs.
   struct WiderJob {
     std::uint16_t wide_port = 0;
-    std::vector<Address> ranks;  ///< The application's endpoint of each.
+    /// Visits the application's endpoint of each rank.
+    std::function<void(const std::function<void(const Address&)>&)> for_each_rank;
+    std::atomic<int> waiters = 0;  ///< How many threads wait for the monitors to agree, and so not in this domain.
   };
   WiderJob& wider_job() { return wider_job_; }
 

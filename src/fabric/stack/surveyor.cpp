@@ -103,9 +103,8 @@ observe::SurveyDesk& Surveyor::desk() {
 }
 
 void Surveyor::for_each_rank(const observe::SurveyDesk::Visit& visit) const {
-  const std::vector<Address>& of_all_teams = stack_.peers().domain().inspector.wider_job().ranks;
-  if (of_all_teams.empty()) stack_.peers().for_each(visit);
-  std::ranges::for_each(of_all_teams, visit);
+  const auto& in_wider_job = stack_.peers().domain().inspector.wider_job().for_each_rank;
+  in_wider_job ? in_wider_job(visit) : stack_.peers().for_each(visit);
 }
 
 // The collectives have an endpoint of their own, which is part of the same rank.
@@ -135,6 +134,10 @@ wire::RankSample Surveyor::sample(Duration lag, Time now) {
   }
   // A rank that is at rest has had nothing to catch up on, however late it has woken.
   sample.is_starved = std::exchange(messages_, messages) != messages && lag >= kStarvedRead;
+  if (stack_.peers().domain().inspector.wider_job().waiters != 0) {
+    sample.is_waiting = 1;
+    waits.clear();
+  }
   name_awaited_peers(std::move(waits), open_age, sample);
   return sample;
 }

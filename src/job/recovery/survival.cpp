@@ -26,6 +26,20 @@ using Standing = Membership::Standing;
 /// Ends a wait for the bootstrap server, when the job has been found without it.
 struct FoundJob {};
 
+/// While one exists, `sennit top` takes this rank to wait for all others.
+class ShownWaiting {
+ public:
+  explicit ShownWaiting(JobState& job) : waiters_(fabric::Access::state(job.domain)->inspector.wider_job().waiters) {
+    ++waiters_;
+  }
+  ShownWaiting(const ShownWaiting&) = delete;
+  ShownWaiting& operator=(const ShownWaiting&) = delete;
+  ~ShownWaiting() { --waiters_; }
+
+ private:
+  std::atomic<int>& waiters_;
+};
+
 View first_view(const std::vector<RankAddress>& rank_addresses, JobState& job) {
   std::vector<membership::Member> members;
   members.reserve(rank_addresses.size());
@@ -363,6 +377,13 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   job_.program().forget_failure();
   view_ = std::move(view);
   ranks_ = std::move(ranks);
+  job_.with_domain([this](fabric::DomainState& domain) {
+    if (teams_) return;  // They follow the views themselves.
+    domain.inspector.wider_job().for_each_rank = [entered = std::weak_ptr(view_)](const auto& visit) {
+      if (const auto kept = entered.lock())
+        std::ranges::for_each(kept->members, std::cref(visit), &membership::Member::application);
+    };
+  });
   borrower_.enter_epoch();
   epoch_ = epoch;
   job_.rank = static_cast<Rank>(view_->rank_of(slot_, slot_).value_or(0));
@@ -692,6 +713,7 @@ void Survival::abandon() noexcept try {
 }
 
 bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {
+  const ShownWaiting shown(job_);
   const auto next_look = [&] {
     return std::min({deadline, on_wait ? now() + kOnWaitPeriod : kNever, reminder_ ? reminder_->due() : kNever});
   };

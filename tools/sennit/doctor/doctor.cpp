@@ -42,8 +42,13 @@ Findings examine_path_to_host(const Options& options, Settings settings) try {
   settings.port = options.port != 0 ? options.port : moved_into(settings.port_range, kUsualPort);
   const std::string host = with_port(options.host, settings.port);
   if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
-  const Address here = choose_interface(list_interfaces(), settings.interface).address;
-  const Address other = bootstrap::resolve_root(host, here, now());
+  const std::vector<Interface> interfaces = list_interfaces();
+  const Address other = bootstrap::resolve_root(host, choose_interface(interfaces, settings.interface).address, now());
+  const std::vector<std::string> adapters = split_interfaces(without_adapters_that_are_down(settings.interface));
+  const auto facing = std::ranges::find_if(
+      adapters, [&](const std::string& each) { return choose_interface(interfaces, each).subnet_contains(other); });
+  if (facing != adapters.end()) settings.interface = *facing;
+  const Address here = choose_interface(interfaces, settings.interface).address;
   if (other == Address{here.ip, settings.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   settings.port_range.reserved = other.port;  // The other doctor may be on this machine.
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());

@@ -1,7 +1,30 @@
 // `sennit doctor` passes only what a job could use.
 #include "scenario/scenario.hpp"
 
+static const std::string kTwoAdapters = R"sh(
+  RAILS=2 lab 2
+  doctors() {  # INTERFACES RAIL
+    : >"$log"
+    for host in 0 1; do SENNIT_INTERFACE=$1 netlab on $host sennit doctor "$(netlab addr $((1 - host)) $2)" >>"$log" 2>&1 & done
+    wait
+  }
+)sh";
+
 static const sennit::test::Scenarios kTable{
+    {.name = "doctor_misjudges_second_adapter", .seconds = 35, .script = kTwoAdapters + R"sh(
+      doctors eth0,eth1 1; has 0 PROBLEM; has 2 '^ok +path +UDP passes'
+      control netlab unplug 1 1
+      doctors eth0,eth1 1; has 2 '^PROBLEM +path'
+    )sh"},
+    {.name = "doctor_tries_only_one_adapter", .open = "a dead second link passes", .script = kTwoAdapters + R"sh(
+      control netlab unplug 1 1
+      doctors eth0,eth1 0; has + '^PROBLEM +path'
+    )sh"},
+    {.name = "doctor_needs_adapters_own_address",
+     .seconds = 35,
+     .open = "nothing comes",
+     .script = kTwoAdapters + "doctors eth1 0; has 0 PROBLEM"},
+
     {.name = "doctor_passes_bad_settings", .script = R"sh(
       control logged sennit doctor
       trial() { logged env $1 sennit doctor; is $? 1; has 1 "^PROBLEM +settings .*$2"; }

@@ -113,6 +113,31 @@ END
       has 1 'No machine stands out'
     )sh"},
 
+    // The third machine computes, while the others wait for it in that call.
+    {.name = "top_is_blind_in_recover_and_finish",
+     .cases = {"barrier", "finish", "recover"},
+     .seconds = 10,
+     .script = R"sh(
+      cat >rank.py <<'END'
+import contextlib, os, sys, time, sennit
+job = sennit.join(survive=True)
+with contextlib.suppress(sennit.PeerFailed):
+    job.barrier()
+    if sys.argv[1] == "recover":
+        job.revoke()
+os.write(1, b"ready\n")
+if job.rank in (4, 5):
+    time.sleep(1000)
+getattr(job, sys.argv[1])()
+END
+      source "$here/views.sh"
+      lab 4 clean
+      machines 4 7000 0 -n 8 -- "$python" rank.py $1 >>said
+      control await 60 8 ready said
+      must within 30 sees '8 ranks on 4 machines'
+      has 1 "The slowest machine is $(netlab addr 2)\.\$"
+    )sh"},
+
     {.name = "many_tops_call_ranks_silent", .seconds = 15, .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper named
