@@ -71,6 +71,13 @@ TEST(OnDisk, WhatANewJobOfAnotherSizeHasRestoredOutlivesAFailure) {
   expect_count(result, "restored 1 from memory", 8);
 }
 
+TEST(OnDisk, AJobMaySaveAfterAllRanksThatReadTheDiskWereReplaced) {
+  const ShellResult result = run(R"(job 01 a save,flush; export SURVIVE=1 LAUNCH="--restart 2"
+    job 01 a restore,barrier,kill=0,barrier restore,barrier,kill=1,barrier restore,flush,save,flush)");
+  expect_count(result, "has failed with", 0);
+  expect_count(result, "durable 2", 2);
+}
+
 TEST(OnDisk, OwnDisksMayComeBackInAnyOrderAndOneMayBeLost) {
   const ShellResult result = run(R"(job 001122 m@ save,flush; sennit checkpoint verify m?
     job 221100 m@ restore; rm -r m1; job 3020 m@ restore; rm -r m0; job 23 m@ restore)");

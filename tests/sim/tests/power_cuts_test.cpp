@@ -15,7 +15,7 @@ TEST(PowerCuts, NoDurableVersionIsLostOrMixed) {
 }
 
 TEST(PowerCuts, SeedsThatOnceFailedPass) {
-  for (const std::uint64_t seed : {239, 1288, 1299, 8552})
+  for (const std::uint64_t seed : {239, 1288, 1299, 8552, 731009573, 731009967, 731015857})
     EXPECT_EQ(run_power_cuts(seed).violation, "") << "seed " << seed;
 }
 

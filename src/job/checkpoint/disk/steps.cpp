@@ -17,10 +17,15 @@ std::string cause_of(int code) {
 }  // namespace
 
 void DiskSteps::recall(Step next) {
-  static_assert(std::tuple_size_v<decltype(recalled_)> == kRecalled.size());
-  for (std::size_t field = 0; field < kRecalled.size(); ++field) recalled_[field] = site_.folder.*kRecalled[field];
+  static_assert(std::tuple_size_v<decltype(recalled_.fields)> == kRecalled.size());
+  for (std::size_t field = 0; field < kRecalled.size(); ++field)
+    recalled_.fields[field] = site_.folder.*kRecalled[field];
+  recalled_.met = site_.folder.met;
+  recalled_.met_hash = recalled_.met ? recalled_.met.hash() : 0;
   after_largest(recalled_, [this, next = std::move(next)] {
-    for (std::size_t field = 0; field < kRecalled.size(); ++field) site_.folder.*kRecalled[field] = recalled_[field];
+    for (std::size_t field = 0; field < kRecalled.size(); ++field)
+      site_.folder.*kRecalled[field] = recalled_.fields[field];
+    if (recalled_.met.hash() == recalled_.met_hash) site_.folder.met = recalled_.met;
     next();
   });
 }

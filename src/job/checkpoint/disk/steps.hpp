@@ -91,7 +91,11 @@ class DiskSteps {
  private:
   Step next_;
   std::uint64_t disk_ = site_.seat.rank;  ///< The number of the disk that is in use.
-  std::array<std::uint64_t, 7> recalled_{};
+  struct {
+    std::array<std::uint64_t, 7> fields{};
+    WriteId met;
+    std::uint64_t met_hash = 0;  ///< It shows whether the largest fields of `met` are those of one write.
+  } recalled_;
 };
 
 }  // namespace sennit::checkpoint

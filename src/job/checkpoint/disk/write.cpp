@@ -162,6 +162,9 @@ void Write::tidy() {
   attempt([&] { listing = Listing(site_.files, site_.folder.path); });
   const WriteId latest = listing.latest_committed();
   if (listing.latest_job() > id_.job) return;
+  // The disk keeps some mark at all times, or the loss of one folder would look like a new start.
+  const bool is_latest_marked = std::ranges::any_of(
+      listing.entries, [&](const Entry& entry) { return entry.id == latest && entry.kind == Kind::mark; });
   bool is_latest_synced = latest == id_;
   for (const Entry& entry : listing.entries) {
     attempt([&] {
@@ -171,7 +174,7 @@ void Write::tidy() {
         // Its keeper may only be paused, and must not seal a folder that has lost files.
         site_.files.rename(path_of(entry), path_of({entry.id, Kind::discarded}));
         site_.files.remove(path_of({entry.id, Kind::discarded}));
-      } else if (entry.id < latest) {
+      } else if (entry.id < latest && (entry.kind != Kind::mark || is_latest_marked)) {
         if (!is_latest_synced) site_.files.sync(site_.folder.path);
         is_latest_synced = true;
         site_.files.remove(path_of(entry));

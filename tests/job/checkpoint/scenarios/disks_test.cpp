@@ -72,6 +72,9 @@ static const sennit::test::Scenarios kTable{
       logged must job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow 2 flush
       must $sennit checkpoint verify m1
     )sh"},
+    {.name = "late_commit_passes_for_second_history",
+     .open = "The next job is refused",
+     .script = "logged sennit sim power-cuts --seed 731002621"},
     {.name = "own_folder_counts_as_foreign", .script = R"sh(
       control cc -shared -fPIC -D_GNU_SOURCE $(printf -- '-include %s.h ' fcntl stdio string unistd sys/stat) -o squash.so -x c - <<<'
         int fstat(int file, struct stat* facts) {
