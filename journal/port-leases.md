@@ -57,4 +57,10 @@ Two sweeps of 8,000 fresh seeds had no late error, and one needless failure each
 Most needless failures with hubs had [one cause](bugs/stopped_contact_blocks_port.md). With that mended, 27,000 seeds with hubs and 32,000 of five families had no violation. Nor had 50,000 at c69290e7. Seeds 1694029825 and 1343071379 still failed. The first has since become another run.
 
 `blocked_hub` then ran with seeds 940025 to 940034, two at a time on three saturated cores. Nine runs were clean. In 940027, 41 errors after one block of incoming packets were late, and the latest that was printed took 10.7 s. That block began 4.7 s after another had ended.
-Processes waited up to 2 s for a core, so the hub may have found its block late, as in `late_reader_finds_blocked_port_late`. That is not traced.
+Its record shows the condition of `late_reader_finds_blocked_port_late`. The hub was still working off the resets of the earlier block, and took 105 of them 3.3 s after the last packet could have reached it. From then on it waited for a core over three quarters of the time.
+Most waiters failed 9.3 to 9.8 s into the block, so the hub's word had gone on for a second too long. The record has no heartbeats, and does not show why the others took longer still.
+
+An error after 11.4 s in `workers`, with seed 36477, was `late_own_pause_puts_error_off`. The waiter had asked for 6.7 s, was paused for 4 s, and then listened for 0.7 s. The judge of that day allowed 0.45 s. The present one allows the documented listening, and accepts the record.
+
+The expected failures `lease_gives_up_live_peer` and `unmeasured_loss_adds_to_outage` were single seeds, which changes of the protocol turned into other runs. They now stage their causes on the link alone.
+In an hour at 30% loss, one of 16 ports seems blocked for over 5 s. In 13 of 100 spells of new loss a word grows 3.5 s old, and in none if the loss was known.

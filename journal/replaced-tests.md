@@ -329,3 +329,11 @@ A model that had not written them found these. The testers' own checks of the fi
 - `room_to_grow_refuses_whole_disks` lacks its crash and its control.
 - `silent_team_holds_up_first_flush` times a restore, and not a flush.
 - `saves_in_other_order_hang` and `open_mpi_4_huge_accumulate_overruns` have no control.
+
+## Restarts in a range of ports
+
+`restarts_swap_ports_in_range` failed now and then for two mistakes of its own.
+
+- It had 32 ranks of a machine in 100 ports, where the guide asks for five each. On crowded cores many join at once, and 3 of 5 runs used the range up. It now has 170 ports, which is still denser than the check that it ports, with 16 ranks in 100.
+- It demanded that every send end within 11 s. But a restarted rank can draw the port of its first life, and then [take 9 s to join](bugs/restart_in_range_joins_late.md). It is alive meanwhile, so a send rightly waits for its receive.
+  In the run that was traced, a send of 12.1 s ended with such a join. The limit stays, and only the time in which that rank was joining at that very address is taken off.

@@ -32,9 +32,9 @@ Eighty tests of open bugs were run on three crowded cores, and each one's failur
 | The two of `coll/adapt` | The deadlock is a race. | The bug is fixed. |
 | `recover_is_late_after_lost_launcher` | The bug shows only now and then. | [It is fixed](bugs/recover_is_late_after_lost_launcher.md). |
 | `starved_gather_fails_on_some_seeds` | Changes of the protocol had made its seed another run. | It has seed 2. Two builds before that failed on 4 of about 175 seeds. |
-| `unmeasured_loss_adds_to_outage` | The same. One of 180,000 seeds had shown it. | It is gone, and the bug stays listed. |
+| `unmeasured_loss_adds_to_outage` | The same. One of 180,000 seeds had shown it. | See below. |
 
 A second run, after further fixes, had 42 that were new or depend on liveness. Only `dead_peers_starve_on_busy_core` passed, which [has since been changed](bugs/dead_peers_starve_on_busy_core.md).
-A later change of the wire made seed 1694029825 of `lease_gives_up_live_peer` pass, as did the 36,000 around it. That scenario is gone too, and its bug stays listed.
+A later change of the wire made seed 1694029825 of `lease_gives_up_live_peer` pass, as did the 36,000 around it. Both scenarios now [stage their causes](port-leases.md#results).
 
 A pass still does not fail the run, since any change of the protocol can turn a seed, and some bugs are races.

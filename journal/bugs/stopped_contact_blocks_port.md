@@ -9,4 +9,7 @@
 **A second cause** showed in seed 1000000534. A first question had waited for its turn, and its repeats too, but that was judged only when the peer's own mark advanced. So a peer that was then paused for 4.8 s was given up after 3.8 s of asking.
 It is now judged for as long as the peer's machine is heard.
 
-**Tests.** `Machines.WithoutPartnersAStoppedContactBlocksNoPort`, and the scenario `stopped_contact_blocks_port`.
+**A third cause** failed the scenario `no_process_speaks_for_its_machine` over `tcp` in 4 of 7 runs on crowded cores. Fifteen of its sixteen hubs stop or die, so a waiter's partner, its contact and nearly all whom it drew were silent.
+Its keepalives to the last hub competed for turns with those to the dead. One port seemed blocked for 20 s, and that hub was given up. A draw now avoids processes whose word has ceased. In four such runs no port then seemed blocked for 4 s.
+
+**Tests.** `Machines.WithoutPartnersAStoppedContactBlocksNoPort`, `Machines.NoPortSeemsBlockedForLongWhereAllButOneOfTheOtherProcessesHaveStopped`, and the scenario `stopped_contact_blocks_port`.

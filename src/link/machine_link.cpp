@@ -67,15 +67,16 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
 Address MachineLink::choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry) {
   const std::array<std::uint16_t, 4> ports{machine.speaker, machine.deputy, peer.port, peer.port};
   if (const std::uint16_t port = ports[is_retry ? random_.below(ports.size()) : 0]) return {peer.ip, port};
-  return is_retry && machine.speaker == 0 ? draw_beside(peer) : peer;
+  if (!is_retry || machine.speaker != 0) return peer;
+  return draw_among([&](const Address& each) { return each.ip == peer.ip; }).value_or(peer);
 }
 
-Address MachineLink::draw_beside(const Address& peer) {
-  Address chosen = peer;
+std::optional<Address> MachineLink::draw_among(const std::function<bool(const Address&)>& fits) {
+  std::optional<Address> chosen;
   if (options_.directory == nullptr) return chosen;
   std::uint64_t found = 0;
   options_.directory->for_each([&](const Address& address) {
-    if (address.ip == peer.ip && random_.below(++found) == 0) chosen = address;
+    if (fits(address) && random_.below(++found) == 0) chosen = address;
   });
   return chosen;
 }
@@ -321,13 +322,24 @@ void MachineLink::take_echo(const Address& peer, Time then) {
   if (was_blocked && blocked_since() == kNever) state_.roster.put(own_mark(waking_state(), then));
 }
 
+// Where most of the directory has stopped, blind draws could miss the rest for a whole timeout.
+std::optional<Address> MachineLink::draw_running(Time now) {
+  const auto may_run = [&](const Address& process) {
+    const std::optional<Report> report = report_on(process, 0, now);
+    return !report || now - report->alive_at <= 3 * interval();
+  };
+  std::optional<Address> drawn = own_port_.draw(random_);
+  if (!drawn || may_run(*drawn)) return drawn;
+  return draw_among([&](const Address& each) { return each.ip != options_.own.ip && may_run(each); }).value_or(*drawn);
+}
+
 // A lease also lapses if the process that was pinged has stopped, and only another can then renew it.
 Address MachineLink::in_place_of(const Address& contact, Time now) {
   if (random_.chance(0.5)) return contact;
   const RemoteMachine& machine = state_.machine_at(contact, now);
   if (now - machine.echoed_at.get() <= 3 * interval() && machine.speaker != contact.port)
     return {contact.ip, machine.speaker};
-  return own_port_.draw(random_).value_or(contact);
+  return draw_running(now).value_or(contact);
 }
 
 Time MachineLink::check_own_port(Time now) {
@@ -352,7 +364,7 @@ Time MachineLink::check_own_port(Time now) {
   // Only the flows to the partner and the contact may be broken, or all who could be partners may have died since.
   if (partner && is_blocked && now - blocked_since() > options_.timeout / 4) {
     const bool tries_contact = random_.chance(0.5) && contact_has_time();
-    if (const std::optional<Address> other = tries_contact ? contact : own_port_.draw(random_))
+    if (const std::optional<Address> other = tries_contact ? contact : draw_running(now))
       client_.send(compose(Purpose::ping, now), *other, false, now);
   }
   const bool retries = is_blocked && now - blocked_since() < options_.timeout;

@@ -11,6 +11,7 @@
 // packet that left this machine no earlier has been echoed in a padded packet.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/random.hpp"
@@ -93,8 +94,10 @@ class MachineLink {
 
   Time blocked_since() const { return own_port_.blocked_since(); }
   Address choose_receiver(const RemoteMachine& machine, const Address& peer, bool is_retry);
-  /// Any process of the directory on the machine of `peer`, or else that itself.
-  Address draw_beside(const Address& peer);
+  /// Any process of the directory that `fits`.
+  std::optional<Address> draw_among(const std::function<bool(const Address&)>& fits);
+  /// A process on another machine, and if possible not one whose word has ceased.
+  std::optional<Address> draw_running(Time now);
   Time ask_if_unlisted(const RemoteMachine& machine, const Address& peer, bool urgent, Time now);
   void ask(const RemoteMachine& machine, const Address& to, Purpose purpose, bool is_overdue, Time now);
 

@@ -87,6 +87,16 @@ class Machines : public testing::Test, paths::Directory {
     for (const Time end = now + span; now < end; run_for(kStep)) most = std::max(most, age(watcher, watched));
     return most;
   }
+  /// Runs for so long, and returns the longest time for which any port counted as blocked.
+  Duration longest_block(Duration span) {
+    Duration most{};
+    for (const Time end = now + span; now < end; run_for(100ms)) {
+      for (auto& [own, rank] : ranks) {
+        if (!rank.stopped) most = std::max(most, now - std::min(now, rank.link.blocked_towards(address_of(99, 0))));
+      }
+    }
+    return most;
+  }
   void run_for(Duration span) {
     for (const Time end = now + span; now < end; now += kStep) {
       for (auto& [own, rank] : ranks) {
@@ -222,6 +232,40 @@ TEST_F(Machines, DISABLED_AProcessThatReadsSecondsLateFindsItsPortBlockedInTime)
   EXPECT_GE(age(rank_at(1, 0), rank_at(0, 0)), kTimeout);
 }
 
+/// Two machines of a job of 4,000, between which 30% of the packets are lost for 5 s, again and again.
+class SpellsOfLoss : public Machines {
+ protected:
+  /// In how many of 100 spells the word on a peer grows too old to outlast a harmless outage.
+  int spells_with_old_word(double loss_between) {
+    phantom_machines = 4000;
+    add_machine(0, 2), add_machine(1, 2);
+    watch_all(0, 1);
+    Random random(1);
+    int spells = 0;
+    for (int spell = 0; spell < 100; ++spell) {
+      passes = [&](auto&, auto&) { return !random.chance(loss_between); };
+      run_for(1min);
+      passes = [&](auto&, auto&) { return !random.chance(0.3); };
+      spells += oldest(5s, rank_at(0, 0), rank_at(1, 0)) >= kHarmlessAge;
+    }
+    return spells;
+  }
+};
+
+TEST_F(SpellsOfLoss, AddNothingToAnOutageIfTheLossIsKnown) { EXPECT_EQ(spells_with_old_word(0.3), 0); }
+
+TEST_F(SpellsOfLoss, DISABLED_AddNothingToAnOutageIfTheLossIsNew) { EXPECT_EQ(spells_with_old_word(0), 0); }
+
+TEST_F(Machines, DISABLED_HeavyLossMakesNoPortSeemBlockedForLong) {
+  phantom_machines = 4000;
+  add_machine(0, 8), add_machine(1, 8);
+  watch_all(0, 1);
+  Random random(1);
+  passes = [&](auto&, auto&) { return !random.chance(0.3); };
+  run_for(1min);
+  EXPECT_LT(longest_block(1h) / 1ms, kHarmlessAge / 1ms);
+}
+
 TEST_F(Machines, WithoutPartnersAStoppedContactBlocksNoPort) {
   phantom_machines = 700;
   add_machine(0, 4), add_machine(1, 4);
@@ -234,6 +278,14 @@ TEST_F(Machines, WithoutPartnersAStoppedContactBlocksNoPort) {
       EXPECT_LT(age(rank_at(0, (victim + 1) % 4), rank_at(1, rank)), kHarmlessAge);
     rank_at(0, victim % 4).stopped = false;
   }
+}
+
+TEST_F(Machines, NoPortSeemsBlockedForLongWhereAllButOneOfTheOtherProcessesHaveStopped) {
+  add_machine(0, 16), add_machine(1, 64);
+  watch_all(0, 1);
+  run_for(5s);
+  for (std::uint32_t rank = 0; rank < 63; ++rank) rank_at(1, rank).stopped = true;
+  EXPECT_LT(longest_block(30s) / 1ms, kHarmlessAge / 1ms);
 }
 
 TEST_F(Machines, ABlockedPortIsFoundAlthoughAllWhoCouldBePingedAreBehind) {

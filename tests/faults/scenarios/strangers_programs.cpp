@@ -37,27 +37,35 @@ SENNIT_PROGRAM(stranger_at_named_port) {
 }
 
 // addressed_sends BASE: rank 0 keeps sending each rank of the upper half BASE plus that rank's number.
+// Prints the rank, its address and the span of time of each join, and of each send that has been pending for 11 s.
 SENNIT_PROGRAM(addressed_sends) {
   setvbuf(stdout, nullptr, _IOLBF, 0);
   const int base = std::atoi(argv[1]);
+  const auto seconds = [] { return std::chrono::system_clock::now().time_since_epoch() / 1.0s; };
   try {
+    const auto began = seconds();
     Job job = Job::join();
     const int half = job.size() / 2;
-    if (job.rank() >= half) printf("pid %d %d\n", base + job.rank(), getpid());
+    if (job.rank() >= half) {
+      printf("join %d %s %.3Lf %.3Lf\n", base + job.rank(), job.endpoint().address().to_string().c_str(), began,
+             seconds());
+      printf("pid %d %d\n", base + job.rank(), getpid());
+    }
     for (int meant = 0; job.rank() != 0;) {
       if (job.endpoint().async_receive(kAnyPeer, 1, bytes_of(meant)).wait().status.ok())
         verdict(meant == base + job.rank(), "the message was meant for this process");
     }
-    using Clock = std::chrono::steady_clock;
-    for (std::vector<std::optional<Clock::time_point>> posted(job.size());; std::this_thread::sleep_for(200ms)) {
+    for (std::vector<std::optional<long double>> posted(job.size());; std::this_thread::sleep_for(200ms)) {
       for (int rank = half; rank < job.size(); ++rank) {
         const int meant = base + rank;
         if (const auto since = posted[rank]) {
-          if (Clock::now() - *since > 11s) verdict(false, "a send ends within 10 s");
+          if (seconds() - *since > 11)
+            printf("slow %d %s %.3Lf %.3Lf\n", meant, job.peers().address_of(Peer(rank)).value().to_string().c_str(),
+                   *since, seconds());
           continue;
         }
         job.endpoint().send(Peer(rank), 1, bytes_of(meant), {.copy = true}).check();
-        posted[rank] = Clock::now();
+        posted[rank] = seconds();
       }
       while (const auto end = job.queue().next(10ms)) posted[static_cast<int>(end->peer)].reset();
     }

@@ -2,9 +2,21 @@
 #include "scenario/scenario.hpp"
 
 // PROVIDER [SECONDS_TO_JOIN]: two jobs share a key and a range of ports. All their ranks on one machine are killed,
-// again and again.
+// again and again. The range has the five ports for each rank that docs/network.md asks for.
 static constexpr const char* kRestartsInRange = R"sh(
   export SENNIT_PROVIDERS=shm,$1
+  # A send rightly waits for its receive while the rank's next life is joining at the same address.
+  sends_end_in_time() {
+    awk '$1 == "join" { joins[$2, $3] = joins[$2, $3] " " $4 " " $5 } $1 == "slow" { slow[$0] }
+      END { for (line in slow) {
+        split(line, send); took = send[5] - send[4]
+        for (i = split(joins[send[2], send[3]], at); i > 0; i -= 2) {
+          overlap = (at[i] < send[5] ? at[i] : send[5]) - (at[i - 1] > send[4] ? at[i - 1] : send[4])
+          if (overlap > 0) took -= overlap
+        }
+        if (took > 11) { print line; exit 1 }
+      } }' "$log"
+  }
   trial() {
     export NETLAB=lab$2 SENNIT_PORT=$1
     lab 2
@@ -15,15 +27,16 @@ static constexpr const char* kRestartsInRange = R"sh(
     for ((round = 1; round <= $2; round++)); do
       must await $3 $((32 * round)) '^pid|WRONG'
       sleep 1.5
-      all_right
+      all_right; must sends_end_in_time
       netlab on 1 kill -KILL $(for rank in {116..131} {316..331}; do pid_of $rank; done)
     done
     sleep 13
-    all_right
+    must await $3 $((32 * round)) '^pid|WRONG'
+    all_right; must sends_end_in_time
     netlab down
   }
   control trial 0 4 60
-  trial 20000-20099 ${ROUNDS:-14} ${2:-60}
+  trial 20000-20169 ${ROUNDS:-14} ${2:-60}
 )sh";
 
 static const sennit::test::Scenarios kTable{

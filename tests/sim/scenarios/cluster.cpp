@@ -21,6 +21,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   ProcessOptions options;
   Settings& settings = options.library.settings = scenario.settings;
   options.socket.limits.receive_bytes = scenario.socket_bytes;
+  options.socket.stamps = scenario.stamps;
   options.shares_liveness = true;
   options.core_wait = scenario.core_wait;
   options.send_time = scenario.send_time;

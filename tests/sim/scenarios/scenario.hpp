@@ -16,6 +16,7 @@ struct ScenarioOptions {
   Settings settings;
   double loss = 0;  ///< The chance for each packet between hosts.
   std::size_t socket_bytes = 2 << 20;
+  bool stamps = true;    ///< See `SocketOptions`.
   Duration core_wait{};  ///< See `ProcessOptions`.
   Duration send_time{};  ///< Likewise.
   /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
