@@ -337,3 +337,10 @@ A model that had not written them found these. The testers' own checks of the fi
 - It had 32 ranks of a machine in 100 ports, where the guide asks for five each. On crowded cores many join at once, and 3 of 5 runs used the range up. It now has 170 ports, which is still denser than the check that it ports, with 16 ranks in 100.
 - It demanded that every send end within 11 s. But a restarted rank can draw the port of its first life, and then [take 9 s to join](bugs/restart_in_range_joins_late.md). It is alive meanwhile, so a send rightly waits for its receive.
   In the run that was traced, a send of 12.1 s ended with such a join. The limit stays, and only the time in which that rank was joining at that very address is taken off.
+
+## The set-up of 4,800 sessions
+
+`no_process_speaks_for_its_machine` opened its sessions one after another. On crowded cores each round trip costs a time slice, so that often took over its 60 s. A process now opens its 100 sessions with each hub at once. The sessions, faults and limits are the same.
+
+It also failed once with only 128 of 800 errors after 10 s, beside compilers and other suites. The same happened in 4 of 4 runs that shared three cores with a job of 1,000 processes, and the second round of errors was late in 1 of 9 beside lighter loads.
+The waiter serves 100 endpoints, and its waits for a core count as pauses, after which it listens. In timed runs, 0.6 s of such waits gave an error after 8.8 s, 1.4 s after 9.4 s, and 5.8 s after 10.6 s. In another late run it had a core for under 1 s of the 10.

@@ -124,10 +124,11 @@ SENNIT_PROGRAM(crowd_of_hubs) {
   for (int count = 0; count < 100; ++count) endpoints.emplace_back(domain, peers, queue);
   for (int hub = 0; hub < std::atoi(argv[2]); ++hub) {
     const Peer peer = peers.insert(Address{first.ip, static_cast<std::uint16_t>(first.port + hub)});
-    for (Endpoint& endpoint : endpoints) {
-      endpoint.async_send(peer, 1, bytes_of(word)).wait().check();
-      endpoint.receive(peer, 2, bytes_of(word)).check();
-    }
+    std::vector<Request> greetings;
+    greetings.reserve(endpoints.size());
+    for (Endpoint& endpoint : endpoints) greetings.push_back(endpoint.async_send(peer, 1, bytes_of(word)));
+    wait_all(greetings).check();
+    for (Endpoint& endpoint : endpoints) endpoint.receive(peer, 2, bytes_of(word)).check();
   }
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::puts("waiting");

@@ -1,0 +1,62 @@
+// A path that is slow or lossy, but never silent, must fail nothing.
+#include "scenario/scenario.hpp"
+
+static const std::string kPairs = R"sh(
+  export SENNIT_INTERFACE=eth0
+  two_hosts() { export NETLAB=$1; lab 2 wire; }
+  # pairs COUNT BYTES
+  pairs() {
+    for port in $(seq 7001 $((7000 + $1))); do
+      for host in 0 1; do SENNIT_PORT=$port netlab on $host timeout 70 swapper $(netlab addr $((1 - host))):$port $2 >>"$log" & done
+    done
+  }
+  # shape RATE QUEUE
+  shape() { for port in p0 p1; do control tc -n $NETLAB-switch qdisc add dev $port root tbf rate $1 burst 16kb limit $2; done; }
+  nothing_fails_for() { await $1 1 ^failed; has 0 ^failed; }
+)sh";
+
+static const sennit::test::Scenarios kTable{
+    {.name = "tcp_backlog_gives_up_live_peers",
+     .cases = {"loss", "slow"},
+     .seconds = 40,
+     .open = "Probes wait behind the data in the connection for longer than the peer timeout",
+     .script = kPairs + R"sh(
+      trial() {
+        two_hosts $1
+        for host in 0 1; do control netlab on $host ip route replace 10.201.0.0/16 dev eth0 congctl cubic; done
+        : >"$log"
+        SENNIT_PROVIDERS=$1 pairs 12 1000000
+        control await 20 24 ^met
+        sleep 3
+        if [[ $2 == loss ]]; then control netlab loss 20; else shape 10mbit 300kb; fi
+        nothing_fails_for 20
+        netlab down
+      }
+      control trial udp $1
+      trial tcp $1
+    )sh"},
+
+    {.name = "policer_gives_up_live_peers",
+     .seconds = 50,
+     .open = "Senders do not slow down behind a rate limit of 1 MB/s that has no queue",
+     .script = kPairs + R"sh(
+      shaper() { shape 4mbit 30kb; }
+      policer() {
+        control ip netns exec $NETLAB-switch nft add rule bridge lab marks meta l4proto udp limit rate over 1 mbytes/second drop
+      }
+      trial() { two_hosts $1; $1; : >"$log"; pairs 16 1000000; nothing_fails_for 30; netlab down; }
+      control trial shaper
+      trial policer
+    )sh"},
+
+    {.name = "link_that_slows_gives_up_live_peers",
+     .seconds = 75,
+     .open = "About one pair in four fails when its fast link slows to 1 Mbit/s",
+     .script = kPairs + R"sh(
+      always() { shape 1mbit 200kb; pairs 1 4000000; }
+      later() { pairs 1 4000000; control await 20 2 ^met; sleep 3; shape 1mbit 200kb; }
+      trial() { two_hosts $1$2; $1; nothing_fails_for 30; netlab down; }
+      control together trial "always "{1..6}
+      together trial "later "{1..14}
+    )sh"},
+};
