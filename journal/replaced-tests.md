@@ -328,7 +328,7 @@ A model that had not written them found these. The testers' own checks of the fi
 - `later_spare_is_never_told` allows about 200 flushes in place of two, and has no control.
 - `room_to_grow_refuses_whole_disks` lacks its crash and its control.
 - `silent_team_holds_up_first_flush` times a restore, and not a flush.
-- `saves_in_other_order_hang` and `open_mpi_4_huge_accumulate_overruns` have no control.
+- `saves_in_other_order_hang` has no control.
 
 ## Restarts in a range of ports
 

@@ -15,7 +15,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [old_folder_steps_scheduler_twice](old_folder_steps_scheduler_twice.md) | fixed | An earlier folder at an epoch's end repeated its last update |
 | [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
-| [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
+| [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | fixed, except under ULFM | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
 | [survive_cannot_restore_thin_shard](survive_cannot_restore_thin_shard.md) | fixed | A tensor-parallel layer with one output could not be restored |
 | [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |
@@ -164,6 +164,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpirun_outlasts_machine_lost_after_finalize](mpirun_outlasts_machine_lost_after_finalize.md) | fixed | `sennit mpirun` does not end if a machine is lost after `MPI_Finalize` |
 | [mpirun_witness_breaks_wrappers](mpirun_witness_breaks_wrappers.md) | fixed | A finished MPI job hangs under `strace -f`, and fails in PID namespaces |
 | [nccl_communicators_use_up_port_range](nccl_communicators_use_up_port_range.md) | fixed | NCCL's communicators used up a range of ports of the documented size |
+| [mpi_tests_share_session_folder](mpi_tests_share_session_folder.md) | fixed | Tests that started Open MPI 4 at the same time could hang |
 | [mpirun_sends_default_key](mpirun_sends_default_key.md) | open | By default, `sennit mpirun` sends the job's key in the clear |
 | [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | open | An MPI job outlasts a machine that is lost after its last message |
 | [open_mpi_4_huge_accumulate_overruns](open_mpi_4_huge_accumulate_overruns.md) | fixed | On Open MPI 4, an accumulate of over 2 GiB crashed its target |

@@ -6,6 +6,10 @@
 
 **Cause.** A rank's witness reports through standard error, which mpirun copies to the files before the relay filters it.
 
-**State.** It is open, and no fix was tried. The heartbeats stay, since a job would otherwise hang if a machine is lost then.
+**Fix.** If Open MPI is asked for such files, the witnesses give no signs of life. A machine that is lost after `MPI_Finalize` is then found by `mpirun`'s keepalives, as at c69290e7. That costs about eight minutes in place of ten seconds, also if only an argument of the program looks like that flag.
 
-**Test.** The scenario of this name is an expected failure.
+**What remains.** The other announcements stay, since standard error is the only channel that every launcher gives a rank. Under ULFM the keepalives are off, so the signs of life stay too. That has no expected failure, because the Open MPI 5 of our tests cannot write these files even without Sennit (`PMIX_ERR_EXISTS`).
+
+**Rejected.** To clean the files afterwards would rewrite users' logs, and miss those on other machines. A port of the command's own would need an opening in firewalls.
+
+**Tests.** The scenario of this name, `job_with_logs_fails_for_machine_lost_after_finalize`, and `SennitMpirun.StopsSignsOfLifeOnlyIfTheyWouldFillLogsAndMpirunSendsKeepalives`.

@@ -4,7 +4,9 @@
 
 #include <array>
 #include <cstdio>
+#include <filesystem>
 #include <ostream>
+#include <random>
 #include <string>
 
 namespace sennit::test {
@@ -22,7 +24,10 @@ struct ShellResult {
 inline ShellResult shell(const std::string& script, int limit_seconds = 240) {
   std::string quoted;
   for (const char letter : script) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
-  const std::string command = "PATH='" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR "/tests':$PATH timeout -k 5 " +
+  // Open MPI 4's launchers and daemons make and remove a folder that they all share. One that loses the race fails.
+  const std::string mpi_folder = "/tmp/sennit-test-mpi." + std::to_string(std::random_device()());
+  const std::string command = "OMPI_MCA_orte_tmpdir_base=" + mpi_folder +
+                              " PATH='" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR "/tests':$PATH timeout -k 5 " +
                               std::to_string(limit_seconds) + " bash -c '" + quoted + "' </dev/null 2>&1";
   ShellResult result;
   FILE* pipe = popen(command.c_str(), "r");
@@ -33,6 +38,8 @@ inline ShellResult shell(const std::string& script, int limit_seconds = 240) {
   }
   const int status = pclose(pipe);
   if (WIFEXITED(status)) result.status = WEXITSTATUS(status);
+  std::error_code ignored;
+  std::filesystem::remove_all(mpi_folder, ignored);
   return result;
 }
 

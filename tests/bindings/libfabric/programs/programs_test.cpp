@@ -221,7 +221,8 @@ TEST(SennitMpirun, AJobNeitherGoesOnNorSucceedsAfterALostMessage) {
   const ShellResult result = shell(R"(
     for flag in --confirmed-sends --buffered-sends; do
       for how in send "send more" "bsend more"; do
-        { sennit mpirun $flag --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 -np 2 \
+        { OMPI_MCA_orte_tmpdir_base+=/$BASHPID
+          sennit mpirun $flag --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 -np 2 \
             /usr/bin/python3 ')" SENNIT_SOURCE_DIR R"(/tests/bindings/libfabric/programs/lost_message.py' $how
           echo "status $?"; } 2>&1 | grep -aoE 'got 2|past a lost message|^status .*' | uniq | paste -sd, &
       done
@@ -294,6 +295,15 @@ TEST(SennitMpirun, TakesOscRdmaOnlyFromOpenMpi5) {
 TEST(SennitMpirun, LetsOpenMpi5StartTheComponentThatItsWindowsNeed) {
   EXPECT_THAT(passed_to_mpirun("4.1.4", "").output, HasSubstr("--mca pml cm "));
   EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca pml ^ucx "));
+}
+
+TEST(SennitMpirun, StopsSignsOfLifeOnlyIfTheyWouldFillLogsAndMpirunSendsKeepalives) {
+  const auto is_quiet = HasSubstr("-x FI_SENNIT_NO_SIGNS_OF_LIFE");
+  for (const char* flags : {"--output-filename logs", "--output tag,dir=logs", "--output=file=log"})
+    EXPECT_THAT(passed_to_mpirun("5.0.7", "", flags).output, is_quiet);
+  EXPECT_THAT(passed_to_mpirun("4.1.4", "OMPI_MCA_orte_output_filename=logs").output, is_quiet);
+  for (const char* flags : {"", "--output tag", "--with-ft ulfm --output dir=logs"})
+    EXPECT_THAT(passed_to_mpirun("5.0.7", "", flags).output, Not(is_quiet));
 }
 
 TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {

@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .open = "A log gains two lines a second", .script = R"sh(
+    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .script = R"sh(
       . "$here/mpi.sh"
       echo $'#include <mpi.h>\nint main() { MPI_Init(0, 0); return MPI_Finalize(); }' >solver.c
       from=$tmp compile solver
@@ -12,6 +12,18 @@ static const Scenarios kTable{
       lines() { across 60 h0,h1 --output-filename logs$1 -np 2 sh -c "$program; sleep $1; true" >&2 && wc -l <logs$1/1/rank.0/stderr >lines$1; }
       control each lines 0 15
       holds "$(<lines15)" '<=' $(($(<lines0) + 6))
+    )sh"},
+    // The keepalives are made quicker, since they would take eight minutes.
+    {.name = "job_with_logs_fails_for_machine_lost_after_finalize", .seconds = 15, .script = R"sh(
+      . "$here/mpi.sh"
+      compile late_results
+      lab 2
+      export OMPI_MCA_oob_tcp_keepalive_{time,intvl,probes}=2
+      logged across 60 h0,h1 --output-filename $tmp/ranks -np 2 $program 100 &
+      control await 30 2 ^finished
+      control netlab cut 1
+      wait $!
+      case $? in 0 | 124 | 137) fail "the job has not failed" ;; esac
     )sh"},
     {.name = "mpirun_ends_with_true_status",
      .cases = {"finish", "quick", "script", "abort", "exit", "kill", "pause", "cut", "cut_and_kill"},
@@ -161,7 +173,7 @@ static const Scenarios kTable{
       trial() {
         : >$log
         logged across 30 h0,h1,h2 $ulfm -np 3 $program 3 &
-        control await 20 1 ^finished
+        control await 20 3 ^finished
         sleep 1
         control "$@"
         wait $!
@@ -199,10 +211,11 @@ static const Scenarios kTable{
       compile sums
       lab 2
       trial() {
-        : >$log
+        : >$log; rm -f struck
         logged across 20 h0:2,h1:2 --with-ft ulfm --mca mpi_yield_when_idle 1 "${@:2}" -np 4 $program 300 shrink &
         control await 20 1 ^started
         netlab on 1 kill -KILL "$(netlab on 1 pgrep -x sums | tail -n 1)"
+        touch struck
         wait $!
         has 0 ^WRONG
         has 1 '^finished with'
@@ -219,10 +232,11 @@ static const Scenarios kTable{
       trial() {
         export NETLAB=lab$BASHPID
         lab 2
-        : >$log
+        : >$log; rm -f struck
         TMPDIR=$(mktemp -d) logged across 25 h0,h1 --mca mpi_yield_when_idle 1 "${@:2}" -np 2 $program &
         control await 20 1 ^started
         $1
+        touch struck
         wait $!
         case $1:$?:$(count ^finished) in true:0:2) ;; true:* | *:0:* | *:124:*) fail "the status is not true" ;; esac
       }
@@ -240,10 +254,11 @@ static const Scenarios kTable{
       printf '#!/bin/sh\n./sums 500 shrink || kill -KILL $$\nsleep 5\necho saved\n' >rank
       chmod +x rank
       trial() {
-        : >$log
+        : >$log; rm -f struck
         logged across 35 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 ./rank &
         control await 20 1 ^started
         control netlab on 2 kill -KILL "$(netlab on 2 pgrep -x sums)"
+        touch struck
         wait $!
         control has 1 '^finished with 2'
         has 2 ^saved
@@ -260,10 +275,11 @@ static const Scenarios kTable{
       compile collect
       lose_machine() {
         export NETLAB=lab$BASHPID
-        lab 2
-        TMPDIR=$(mktemp -d) logged across 45 h0,h1 --mca mpi_yield_when_idle 1 -np 2 $program "$@" &
+        cd "$(mktemp -d)" && lab 2
+        TMPDIR=$PWD logged across 45 h0,h1 --mca mpi_yield_when_idle 1 -np 2 $program "$@" &
         control await 20 1 ^started
         control netlab cut 1
+        touch struck
         wait $!
         is $? 1
       }

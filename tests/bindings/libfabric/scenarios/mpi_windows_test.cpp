@@ -97,7 +97,8 @@ static const Scenarios kTable{
     {.name = "open_mpi_4_huge_accumulate_overruns", .script = R"sh(
       . "$here/mpi.sh"
       compile huge_accumulate
-      says '^right|Split it' yielding 100 2 $program
+      control passes ^right yielding 100 2 $program 260000000
+      says '^right|Split it' yielding 100 2 $program 280000000
     )sh"},
 };
 

@@ -91,16 +91,25 @@ static const Scenarios kTable{
       SENNIT_ENCRYPT=1 says "must not pass SENNIT_KEY on" timeout 30 "$sennit" mpirun -n 2 $program
       has 0 "the job ran"
     )sh"},
+    // The job's machines share a home. A process outside the job lacks that, and has the key that mpirun has sent.
     {.name = "mpirun_sends_default_key", .open = "What mpirun sends in the clear is enough to join", .script = R"sh(
       . "$here/mpi.sh"
-      compile secret
+      needs "the plug-in" test -e "$build/lib/libsennit-fi.so"
       lab 2 clean
       unset SENNIT_KEY
       mkdir -m 700 home stranger
       export HOME=$tmp/home
-      trial() { says peer_refused across 30 h0,h1 -np 1 $program : -np 1 env HOME=$tmp/stranger $program; }
-      SENNIT_ENCRYPT=1 control trial
-      trial
+      pingpong="fi_pingpong -p sennit -e rdm -S 65536 -I 1"
+      listens() { [[ $(netlab on 1 ss -Hltn "sport = $1") ]]; }
+      call_from() {
+        TMPDIR=$(mktemp -d) across 60 h1 -np 1 sh -c "printenv SENNIT_MPIRUN_KEY >$tmp/sent; exec $pingpong -B $2" &
+        control within 30 listens $2
+        HOME=$tmp/$1 SENNIT_MPIRUN_KEY=$(<sent) logged netlab on 0 timeout 30 $pingpong -P $2 "$(netlab addr 1)"
+      }
+      is_refused() { ! call_from stranger $1 && has + refused; }
+      SENNIT_ENCRYPT=1 control call_from home 7001
+      SENNIT_ENCRYPT=1 control is_refused 7002
+      is_refused 7003 || fail "the stranger's messages were taken"
     )sh"},
 };
 

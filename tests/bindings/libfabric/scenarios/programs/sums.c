@@ -1,4 +1,5 @@
-// sums STEPS shrink|abort: repeats an MPI_Allreduce and checks each one that succeeds.
+// sums STEPS shrink|abort: repeats an MPI_Allreduce and checks each one that succeeds. The last step waits for the file
+// "struck", so that no fault comes too late.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,7 @@ int main(int argc, char** argv) {
     MPI_Comm_size(comm, &size);
     if (rank == 0 && step == 10) puts("started");
     usleep(2000);
+    while (step == atoi(argv[1]) && access("struck", F_OK) != 0) usleep(2000);
     long own = step, sum = -1;
     int ok = MPI_Allreduce(&own, &sum, 1, MPI_LONG, MPI_SUM, comm) == MPI_SUCCESS;
     if (ok && sum != own * size)
