@@ -25,6 +25,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
 | [survive_without_a_round_takes_folder](survive_without_a_round_takes_folder.md) | fixed | A training job that made no round took the folder over |
 | [survive_zip_skips_batch](survive_zip_skips_batch.md) | fixed | A stream that was zipped with the loop lost a batch at each failure |
+| [survivor_lacks_parametrization](survivor_lacks_parametrization.md) | fixed | Survivors died once they had merged a parametrization |
 | [training_folder_decays_on_own_disks](training_folder_decays_on_own_disks.md) | fixed | A training folder was lost after its disks were replaced in turn |
 | [training_folder_lacks_its_beginning](training_folder_lacks_its_beginning.md) | fixed | A disk that was full at first left a folder without its beginning |
 | [ulfm_rget_accumulate_succeeds_at_dead_rank](ulfm_rget_accumulate_succeeds_at_dead_rank.md) | fixed | Under ULFM, `MPI_Rget_accumulate` succeeded at a dead rank |

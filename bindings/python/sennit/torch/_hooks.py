@@ -120,6 +120,11 @@ class Hooks:
         self._is_anothers = False  # Whether the commit is another rank's.
         self._is_resized = False  # Whether it is of a job of another size, whose ranks may have had other hooks.
         self._first_tables = [(table, dict(table)) for _, table in self._tables() if table]
+        modules = state.originals(torch.nn.Module).values()
+        # A parametrization is a property of a class that torch has made for its module.
+        self._first_classes = [
+            (each, type(each), dict(vars(type(each)))) for each in modules if kinds.parametrized_in(each)
+        ]
         for owner, table in self._tables():
             for number, hook in table.items():
                 if callable(hook):
@@ -192,6 +197,10 @@ class Hooks:
         for table, first in self._first_tables:
             table.clear()
             table.update(first)
+        for module, cls, members in self._first_classes:
+            module.__class__ = cls
+            for name in members.keys() - vars(cls).keys():
+                setattr(cls, name, members[name])
         del self._entries[self._before_train :]
         self._before_loop = None
 

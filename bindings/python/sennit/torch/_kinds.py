@@ -343,7 +343,7 @@ class Attributes(Holder):
         )
         masks = {each._tensor_name: type(each).apply_mask for each in hooks if isinstance(each, pruning)}
         others = (type(each) for each in hooks if not isinstance(each, pruning))
-        return masks, [each for each in others if each.__module__.startswith("torch.nn.utils")]
+        return masks, parametrized_in(value), [each for each in others if each.__module__.startswith("torch.nn.utils")]
 
 
 class Script(Holder):
@@ -550,6 +550,13 @@ def _set_attributes(own: Any, attributes: dict[str, Any]) -> None:
     for name in _attributes_of(own).keys() - attributes.keys():
         del vars(own)[name]
     vars(own).update(attributes)
+
+
+def parametrized_in(owner: Any) -> list[str]:
+    """The names of a module's tensors that `torch.nn.utils.parametrize` computes."""
+    table = vars(owner).get("_modules")
+    held = table.get("parametrizations") if isinstance(table, dict) else None
+    return list(held) if isinstance(held, torch.nn.ModuleDict) else []
 
 
 def hook_tables_of(value: Any) -> list[dict[int, Any]]:

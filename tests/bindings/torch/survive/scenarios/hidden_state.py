@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import nn
-from torch.nn.utils import prune
+from torch.nn.utils import parametrize, prune
 from torch.utils.data import DataLoader, Subset, SubsetRandomSampler, WeightedRandomSampler
 
 import sennit
@@ -814,6 +814,25 @@ class Zipped(Trials):
         self.expect_exact(functools.partial(train, zip), prepare)
         for pairs in lambda steps, data: zip(data, steps), lambda steps, data: zip(data, (each for each in steps)):
             self.expect_refused("Put the loop first", functools.partial(train, pairs), prepare)
+
+
+class Parametrization(Trials):
+    def test_it_may_be_removed_only_after_the_loop(self) -> None:
+        def prepare(state: State) -> None:
+            parametrize.register_parametrization(state.model[0], "weight", nn.Tanh())
+
+        def merge(state: State) -> None:
+            parametrize.remove_parametrizations(state.model[0], "weight")
+
+        def train(state: State) -> None:
+            loop(state)
+            merge(state)
+            step(state)
+
+        self.assertEqual(outcome(train, prepare, (STEPS,)), outcome(train, prepare))
+        self.expect_refused(
+            "other hooks", lambda state: loop(state, lambda: (state.step == 1 and merge(state)) or noise()), prepare
+        )
 
 
 class Pruning(Trials):
