@@ -8,4 +8,4 @@
 
 **State.** It is open, and no fix was tried.
 
-**Test.** The scenario of this name is an expected failure.
+**Test.** The scenario of this name is an expected failure. Its links slow to 700 kbit/s, since 1 Mbit/s showed nothing in two runs on crowded cores.

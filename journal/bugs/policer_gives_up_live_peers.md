@@ -8,4 +8,4 @@
 
 **State.** It is open, and no fix was tried.
 
-**Test.** The scenario of this name is an expected failure.
+**Test.** The scenario of this name is an expected failure. Its limit is 400 KB/s, since senders on crowded cores are too slow to show the bug at 1 MB/s.

@@ -38,11 +38,11 @@ static const sennit::test::Scenarios kTable{
 
     {.name = "policer_gives_up_live_peers",
      .seconds = 50,
-     .open = "Senders do not slow down behind a rate limit of 1 MB/s that has no queue",
+     .open = "Senders do not slow down behind a rate limit of 400 KB/s that has no queue",
      .script = kPairs + R"sh(
-      shaper() { shape 4mbit 30kb; }
+      shaper() { shape 1600kbit 30kb; }
       policer() {
-        control ip netns exec $NETLAB-switch nft add rule bridge lab marks meta l4proto udp limit rate over 1 mbytes/second drop
+        control ip netns exec $NETLAB-switch nft add rule bridge lab marks meta l4proto udp limit rate over 400 kbytes/second drop
       }
       trial() { two_hosts $1; $1; : >"$log"; pairs 16 1000000; nothing_fails_for 30; netlab down; }
       control trial shaper
@@ -51,10 +51,10 @@ static const sennit::test::Scenarios kTable{
 
     {.name = "link_that_slows_gives_up_live_peers",
      .seconds = 75,
-     .open = "About one pair in four fails when its fast link slows to 1 Mbit/s",
+     .open = "Some pairs fail when their fast link slows to 700 kbit/s",
      .script = kPairs + R"sh(
-      always() { shape 1mbit 200kb; pairs 1 4000000; }
-      later() { pairs 1 4000000; control await 20 2 ^met; sleep 3; shape 1mbit 200kb; }
+      always() { shape 700kbit 200kb; pairs 1 4000000; }
+      later() { pairs 1 4000000; control await 20 2 ^met; sleep 3; shape 700kbit 200kb; }
       trial() { two_hosts $1$2; $1; nothing_fails_for 30; netlab down; }
       control together trial "always "{1..6}
       together trial "later "{1..14}
