@@ -815,7 +815,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [waiting_access_reaches_successor](waiting_access_reaches_successor.md) | fixed |
 | [waits_for_core_empty_window](waits_for_core_empty_window.md) | fixed |
 | [witness_fills_neighbour_table](witness_fills_neighbour_table.md) | fixed |
-| [cut_off_spare_waits_out_join](cut_off_spare_waits_out_join.md) | fixed |
+| [cut_off_spare_waits_out_join](cut_off_spare_waits_out_join.md) | open |
 | [restart_calls_finished_job_failed](restart_calls_finished_job_failed.md) | fixed |
 | [top_blames_resting_rank](top_blames_resting_rank.md) | fixed |
 | [doctor_misjudges_second_adapter](doctor_misjudges_second_adapter.md) | partly fixed |

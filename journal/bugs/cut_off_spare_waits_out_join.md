@@ -1,13 +1,11 @@
-# A spare that was cut off for the whole of a short job waited for `join`'s timeout
+# A spare that is cut off for the whole of a short job waits for `join`'s timeout
 
-**Found by** a model's recorded check of a7e0636c, with a one-way cut of 4 s. The spare's launcher ended two minutes after the others.
+**Found by** a model's recorded check of a7e0636c, with a one-way cut of 4 s. The spare's launcher exits with 0, but two minutes after the others.
 
-**Cause.** A newcomer gave a job up only when the members that it had been referred to had exited. This spare had been acknowledged by the server, but had missed the referral.
+**Cause.** A newcomer gives a job up when the members that it was referred to have exited. This spare was acknowledged by the server, but missed the referral.
 
-**Fix.** Such a spare knows the job only by its server. Once a request has failed and the server's port has bounced, it takes the same path, and exits with 0 a peer timeout later. A server that answers meanwhile keeps it. Silence alone still decides nothing.
+**Failed.** f2288d1e let it leave a peer timeout after the server's port had bounced, which cut the wait from 116 s to about 20 s. A tester then kept the first machine away for 25 s before the job had begun. The spares exited with 0, and the job ran without them. That is worse, so the change was undone.
 
-**Test.** The scenario of this name, over `udp` and `tcp`. It waited 116 s before.
+**Why no fix is possible.** The spare sees a few seconds of silence, and then a closed port. It sees the same if the first machine reboots before the job has begun, and must then wait. Nothing of a finished job is left to ask. A spare that never reached the root likewise cannot tell a finished job from a late one.
 
-**Cost.** If the root's launcher is ended before the job begins, and is started again over 17 s later, the spares that it had acknowledged have left. The ranks that the job starts with already fail in that case.
-
-**What is left, and why.** A spare that is cut off from its own start until the job's end has never heard from the job. It sees just what a spare sees that has come early, and that one must wait. Its `join` therefore times out, as the expected failure `unmet_spare_waits_out_join` shows.
+**Tests.** The scenario of this name and `unmet_spare_waits_out_join` are expected failures. `spare_leaves_job_that_never_began` guards against the failed fix.

@@ -134,7 +134,6 @@ class Membership {
   bool is_out() const { return standing_ == Standing::written_off || standing_ == Standing::stranded; }
   /// Whether this is a candidate without a sponsor, and all those that it was last introduced to have exited.
   bool introducers_have_exited() const;
-  bool has_introducers() const { return !introducers_.empty(); }
   /// Whether members' last words show that they exited in this candidate's view, and none that the job went on or
   /// ended.
   bool has_seen_job_fail() const { return !minority_.all_words().empty() && !minority_.overtaken(*view_, nullptr); }

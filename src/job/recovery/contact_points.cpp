@@ -1,6 +1,5 @@
 #include "job/recovery/contact_points.hpp"
 
-#include "fabric/objects/endpoint_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 
 namespace sennit::recovery {
@@ -49,7 +48,7 @@ void ContactPoints::take(const TransferResult& transfer) {
   // The process that had the contact point is gone, and the job may be calling there.
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
   if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
-  if (transfer.sent(kRequestTag) && transfer.peer == root_) note_request_to_root(transfer.status);
+  if (transfer.sent(kRequestTag) && transfer.peer == root_) root_answers_ = transfer.status.ok();
   if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
   if (!transfer.received(kAnswerTag) || !mailbox_.endpoint().is_open()) return;
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
@@ -58,16 +57,6 @@ void ContactPoints::take(const TransferResult& transfer) {
   has_met_root_ |= std::holds_alternative<Notice>(*answer) && transfer.sender == root_;
   if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
   if (const auto* referral = std::get_if<Rejoined>(&*answer)) referred_ |= follow(*referral);
-}
-
-void ContactPoints::note_request_to_root(Status status) {
-  if (status.ok()) {
-    root_state_ = Root::answers;
-    root_answered_ = now();
-  } else if (root_state_ != Root::closed) {
-    const bool has_bounced = fabric::Access::state(mailbox_.endpoint())->has_bounced(root_, root_answered_);
-    root_state_ = has_bounced ? Root::closed : Root::silent;
-  }
 }
 
 bool ContactPoints::follow(const Rejoined& referral) {

@@ -40,9 +40,6 @@ class ContactPoints {
     std::string named_root{};  ///< As in `Launch`.
   };
 
-  /// What a spare knows of the server of its job. Only one that has acknowledged it can be silent or closed.
-  enum class Root { unmet, answers, silent, closed };
-
   /// How long a running elastic job may take to call at a machine that has got its root's name.
   static constexpr Duration kTimeToBeCalled = std::chrono::seconds(2);
 
@@ -59,7 +56,9 @@ class ContactPoints {
   void take(const bootstrap::TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
-  Root root() const { return has_met_root_ ? root_state_ : Root::unmet; }
+  /// Whether this spare has reached the server of its job, and whether it still does.
+  enum class Root { unmet, answers, lost };
+  Root root() const { return !has_met_root_ ? Root::unmet : root_answers_ ? Root::answers : Root::lost; }
   /// Shows the launcher that this process has not frozen. Returns when that is next due.
   Time keep_pulse(Time now);
   bool sending() const { return !busy_.empty(); }
@@ -77,7 +76,6 @@ class ContactPoints {
   Time call_for_spares(Time now);
   void try_to_open();
   bool has_root_machine() const;
-  void note_request_to_root(Status status);
   void watch_root();
   void root_failed(Errc reason);
   void inquire(const Address& at);
@@ -107,9 +105,7 @@ class ContactPoints {
   Time next_round_{}, next_lookup_{}, last_inquiry_{};
   Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
   Time next_call_for_proof_ = kNever;
-  bool has_met_root_ = false;
-  Root root_state_ = Root::answers;
-  Time root_answered_{};
+  bool has_met_root_ = false, root_answers_ = false;
   Time next_pulse_{};
   std::uint8_t pulse_ = 1;  ///< It stays odd, and so is never 0.
 };

@@ -210,7 +210,7 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
             : fmt::format("the job '{}' of at most {} ranks to start{} at {} (this is the spare rank {})",
                           job_.launch.name, job_.size, root == Root::answers ? "" : ", or to answer", job_.launch.root,
                           job_.rank);
-    if (now() >= wait.deadline() && (root == Root::silent || root == Root::closed)) leave_untold();
+    if (now() >= wait.deadline() && root == Root::lost) leave_untold();
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }
@@ -299,10 +299,7 @@ Time Survival::await_admission(const JoinWait& wait) {
 
 // If others were left, they would agree on a new view and refer us to that.
 void Survival::give_up_dead_job() {
-  // A spare that was never referred to a member knows the job only by its server.
-  const bool is_gone = monitor_.ask(&Membership::introducers_have_exited) ||
-                       (!monitor_.ask(&Membership::has_introducers) && monitor_.root() == Root::closed);
-  if (!is_gone) return found_dead_.reset();
+  if (!monitor_.ask(&Membership::introducers_have_exited)) return found_dead_.reset();
   if (!found_dead_) found_dead_ = now();
   if (now() - *found_dead_ < job_.fabric.settings().peer_timeout) return;
   const bool is_first_start = !is_restart_ && !job_.launch.says_restart && job_.rank < job_.launch.founders();

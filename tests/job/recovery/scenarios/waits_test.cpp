@@ -61,15 +61,14 @@ static const std::string kShortJob = R"sh(
 )sh";
 
 static const std::string kAbsentSpare = kShortJob + R"sh(
-  export SENNIT_PROVIDERS=shm,${2:-udp}
-  start 0; start 2
+  start 0; start 2 $limit
   control await 60 1 'to start at h0.*spare rank 2'
   if [[ $1 == cut ]]; then netlab cut 2; else netlab on 2 kill -STOP $(<pid2); fi
   start 1; sleep 3; control await 30 2 ^finished
   netlab heal; netlab on 2 kill -CONT $(<pid2)
   SECONDS=0
   for launcher in "${launchers[@]}"; do must wait $launcher; done
-  has 2 ^finished; holds $SECONDS '<' 90
+  has 2 ^finished
 )sh";
 
 static const sennit::test::Scenarios kTable{
@@ -98,8 +97,23 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The spare is away from before the job starts until it has finished.
-    {.name = "spare_without_view_fails_finished_job", .cases = {"pause"}, .seconds = 25, .script = kAbsentSpare},
-    {.name = "cut_off_spare_waits_out_join", .cases = {"cut", "cut tcp"}, .seconds = 25, .script = kAbsentSpare},
+    {.name = "spare_without_view_fails_finished_job",
+     .cases = {"pause", "cut"},
+     .seconds = 45,
+     .script = "limit=40" + kAbsentSpare},
+    {.name = "cut_off_spare_waits_out_join",
+     .cases = {"cut"},
+     .seconds = 65,
+     .open = "it waits for the timeout",
+     .script = "limit=60" + kAbsentSpare + "holds $SECONDS '<' 40"},
+    // The first machine's launcher ends before the job has begun. It may be started again.
+    {.name = "spare_leaves_job_that_never_began", .seconds = 35, .script = kShortJob + R"sh(
+      start 0; start 2
+      control await 60 1 'to start at h0.*spare rank 2'
+      control netlab on 0 kill $(netlab on 0 ps -o ppid= $(<pid0))
+      sleep 25
+      has 0 'without a word'; must kill -0 "${launchers[1]}"
+    )sh"},
     {.name = "unmet_spare_waits_out_join", .seconds = 30, .open = "its `join` times out", .script = kShortJob + R"sh(
       control netlab cut 2
       start 0; start 1; start 2 20
