@@ -4,9 +4,11 @@
 
 **Cause.** Each team looked only into its own folder.
 
-**Fix.** A team that writes leaves its *sign*, an empty file in the user's folder. A job with teams looks for signs on all its machines. If it has too few ranks ever to form one of those teams, its restores and first saves are refused, and nothing is changed. A job without teams may still read one team's folder.
+**Fix.** A team that writes leaves its *sign*, an empty file in the user's folder, on each disk that gets its files or marks. A job with teams looks for signs on all its machines. If it has too few ranks ever to form one of those teams, and that has a version of the same checkpoint, its restores and first saves are refused, and nothing is changed. A job without teams may still read one team's folder.
 
 Going by the folders `team-N` would not do. Failures can form further teams from the same ranks, and the same command must still run again. Those teams leave no sign.
+
+An independent test of daf0914f, made by a model, found two faults in the first form. It refused a job for a sign alone, whatever the checkpoint's name. And the sign was only on the team's own disks, which a smaller job usually lacks.
 
 **Test.** The scenario of this name.
 

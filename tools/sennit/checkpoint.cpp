@@ -123,11 +123,16 @@ Path link_towards(FileSystem& files, const Path& folder, const WriteId& id) {
   return link != paths.end() ? *link : Path();
 }
 
+std::set<std::uint64_t> teams_in(const std::map<std::string, Stored>& all) {
+  std::set<std::uint64_t> teams;
+  for (const auto& [title, stored] : all) teams.insert(team_of_folder(title.substr(0, title.find('/'))).value_or(0));
+  return teams;
+}
+
 /// Names the teams that have nothing stored, and returns whether none of them has left its sign. A mere gap may be that
 /// of a team which has never saved.
 bool has_all_teams(FileSystem& files, const std::vector<std::string>& named, const std::map<std::string, Stored>& all) {
-  std::set<std::uint64_t> teams;
-  for (const auto& [title, stored] : all) teams.insert(team_of_folder(title.substr(0, title.find('/'))).value_or(0));
+  const std::set<std::uint64_t> teams = teams_in(all);
   for (std::uint64_t next = 0; const std::uint64_t team : teams) {
     if (team != next) fmt::print("team {} has nothing stored there, and would begin afresh\n", next);
     next = team + 1;
@@ -136,6 +141,7 @@ bool has_all_teams(FileSystem& files, const std::vector<std::string>& named, con
   const auto check = [&](const Path& path) {
     const std::optional<std::uint64_t> team = team_of_sign(path.filename().string());
     if (!team || teams.contains(*team)) return;
+    if (teams_in(find_checkpoints(files, {absolute(path).parent_path()})).contains(*team)) return;  // It was not named.
     fmt::print("what team {} saved is missing; if that is meant, remove {}\n", *team, path.string());
     has_all = false;
   };

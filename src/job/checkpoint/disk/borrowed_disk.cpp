@@ -1,4 +1,5 @@
-// A question is followed by the named folder, a zero and the path. An answer ends with an `errno`, or 0.
+// A question is followed by the named folder, a zero and the path, and for a mark by the team's sign. An answer ends
+// with an `errno`, or 0.
 #include "job/checkpoint/disk/borrowed_disk.hpp"
 
 #include <algorithm>
@@ -40,15 +41,17 @@ Message message_of(const Question& question, const Path& named, const Path& path
   return message;
 }
 
-void leave_mark(FileSystem& files, const Path& path, std::uint64_t replaced_version) {
+void leave_mark(FileSystem& files, const Path& path, const Path& sign, std::uint64_t replaced_version) {
   const std::optional<Entry> mark = Entry::parse(path.filename());
   const Path folder = path.parent_path();
   require(mark && mark->kind == Entry::Kind::mark && folder.filename().string().starts_with(folder_name_of("")),
           std::errc::protocol_error);
+  require(sign.empty() || team_of_sign(sign.filename().string()), std::errc::protocol_error);
   const Listing listing(files, folder);
   if (listing.latest_committed() >= mark.value().id) return;
   make_folders(files, folder);
   files.make_file(path);
+  leave_sign(files, sign);
   files.sync(folder);
   sync_folders_above(files, folder);
   for (const Entry& entry : listing.entries) {
@@ -62,11 +65,12 @@ Message look_up(ConstBytes bytes) {
   require(bytes.size() > sizeof(Question), std::errc::protocol_error);
   const auto question = load<Question>(bytes.data());
   const std::vector<std::string> paths = names_in(bytes.subspan(sizeof question));
-  require(paths.size() == 2 && question.size_bytes <= kMostAnswerBytes, std::errc::protocol_error);
+  const bool is_mark = question.kind == Question::Kind::mark;
+  require(paths.size() == (is_mark ? 3 : 2) && question.size_bytes <= kMostAnswerBytes, std::errc::protocol_error);
   KernelFileSystem files(paths[0]);
   const Path path = paths[1];
   Message answer;
-  if (question.kind == Question::Kind::mark) return leave_mark(files, path, question.offset), answer;
+  if (is_mark) return leave_mark(files, path, paths[2], question.offset), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
       if (format_in(name) != 0) append_name(answer, name);
@@ -106,8 +110,10 @@ Message answer_from_disk(ConstBytes question) {
 
 // A job that was told of a version's loss counts from 1 again.
 Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id) {
-  return message_of({Question::Kind::mark, 0, std::max(id.version, folder.base_version)}, named,
-                    folder.path / Entry{id, Entry::Kind::mark}.name());
+  Message message = message_of({Question::Kind::mark, 0, std::max(id.version, folder.base_version)}, named,
+                               folder.path / Entry{id, Entry::Kind::mark}.name());
+  append_name(message, folder.sign());
+  return message;
 }
 
 class BorrowedDisk::File final : public OpenFile {

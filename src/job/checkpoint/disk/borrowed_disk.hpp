@@ -46,7 +46,7 @@ class Lenders {
 
 inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
 
-/// What a lender does. It changes only marks, and reveals only names and files that belong to checkpoints.
+/// What a lender does. It changes only marks and signs, and reveals only names and files that belong to checkpoints.
 bootstrap::Message answer_from_disk(ConstBytes question);
 /// The question that has a lender mark this write, which must be committed.
 bootstrap::Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id);

@@ -16,6 +16,9 @@ struct Folder {
 
   explicit Folder(Path its_path) : path(std::move(its_path)) {}
 
+  /// It is empty if the team has none. One that only failures have formed must not keep the command from running again.
+  Path sign() const { return teams && teams->own < teams->count ? teams->named / sign_of_team(teams->own) : Path(); }
+
   std::optional<Teams> teams;
   const Path path;        ///< Absolute. Other ranks may have another, and this one may or may not be on their disk.
   std::uint64_t job = 0;  ///< The number with which this job has taken the folder over, or 0 until it has.

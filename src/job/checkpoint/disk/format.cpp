@@ -125,6 +125,12 @@ std::optional<std::uint64_t> team_of_sign(std::string_view name) {
   return name == sign_of_team(team) ? std::optional(team) : std::nullopt;
 }
 
+void leave_sign(FileSystem& files, const Path& sign) try {
+  if (!sign.empty()) files.make_file(sign);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
+}
+
 std::string folder_name_of(std::string_view checkpoint_name) {
   // Capitals are escaped too, since some file systems take them for small letters.
   constexpr std::string_view kPlain = "abcdefghijklmnopqrstuvwxyz0123456789._-";

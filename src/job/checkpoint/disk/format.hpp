@@ -76,6 +76,8 @@ std::optional<std::uint64_t> team_of_folder(std::string_view name);
 /// A team's *sign* is an empty file in the user's folder, which says that the team has written there.
 std::string sign_of_team(std::uint64_t team);
 std::optional<std::uint64_t> team_of_sign(std::string_view name);
+/// Does nothing if the path is empty, or if the user may change only the folders beside it.
+void leave_sign(FileSystem& files, const Path& sign);
 
 /// Fills the part's empty file in the `partial` folder, and syncs it.
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);

@@ -55,6 +55,7 @@ void Mending::add_file(Part part, ConstBytes copy) const {
 
 void Mending::mark() const {
   site_.files.make_file(path_of({before_.latest(), Kind::mark}));
+  leave_sign(site_.files, site_.folder.sign());
   site_.files.sync(site_.folder.path);
   sync_folders_above();
 }

@@ -10,9 +10,14 @@ namespace {
 
 constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
-std::uint64_t last_team_in(ReadableFiles& files, const Path& named) try {
+/// The last team beyond the job's own that has left its sign, and has a version of this checkpoint. Otherwise 0.
+std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint) try {
   std::uint64_t last = 0;
-  for (const std::string& name : files.list(named)) last = std::max(last, team_of_sign(name).value_or(0));
+  for (const std::string& name : files.list(teams.named)) {
+    const std::uint64_t team = team_of_sign(name).value_or(0);
+    if (team >= teams.count && Listing(files, teams.named / folder_name_of_team(team) / checkpoint).latest_committed())
+      last = std::max(last, team);
+  }
   return last;
 } catch (const std::system_error&) {
   return 0;  // A job needs no right to list the folder above its own.
@@ -25,7 +30,8 @@ void Survey::list() {
   findings_.resize(ranks + borrowed().size());
   std::uint64_t last_team = 0;
   const auto add = [&](ReadableFiles& files, std::size_t disk) {
-    if (site_.folder.teams) last_team = std::max(last_team, last_team_in(files, site_.folder.teams->named));
+    if (site_.folder.teams)
+      last_team = std::max(last_team, last_team_in(files, *site_.folder.teams, site_.folder.path.filename()));
     findings_[disk] = kUnreadable;
     attempt([&] {
       const Listing own(files, site_.folder.path);

@@ -78,20 +78,12 @@ void Write::begin() {
     if (is_keeper_) {
       tidy();
       site_.files.make_file(path_of({{id_.job}, Kind::claim}));
-      leave_sign();
+      leave_sign(site_.files, folder.sign());
     }
     if (version_.copies.contains(site_.seat.rank))
       has_own_file_ = site_.files.make_file(path_as(Kind::partial) / file_name_of(site_.seat.rank));
   };
   then(work, &Write::write_parts);
-}
-
-// A team that only failures have formed leaves none, or the same command could not be run again.
-void Write::leave_sign() const try {
-  const auto& teams = site_.folder.teams;
-  if (teams && teams->own < teams->count) site_.files.make_file(teams->named / sign_of_team(teams->own));
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
 }
 
 void Write::write_parts() {

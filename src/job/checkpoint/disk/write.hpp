@@ -41,7 +41,6 @@ class Write final : public DiskSteps {
   void refuse();
   /// The number of a version on this disk that the job did not see at its start, and began behind. Otherwise 0.
   std::uint64_t overlooked_version() const;
-  void leave_sign() const;
   void write_copy(Part part);
   /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes.
   void tidy();

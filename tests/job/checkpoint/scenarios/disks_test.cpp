@@ -289,7 +289,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
     {.name = "verify_passes_folder_without_a_team", .script = R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush
-      for folders in a 'a/*' a/team-2; do control $sennit checkpoint verify $folders; done
+      for folders in a 'a/*' 'a/team-*' a/team-2; do control $sennit checkpoint verify $folders; done
       for lost in team-1 team-2 checkpoint; do
         cp -alT a without-$lost; rm -r without-$lost/$lost
         $sennit checkpoint verify without-$lost; is $? 1
@@ -341,10 +341,12 @@ static const sennit::test::Scenarios kTable{
       has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*team-2.format-1'
       must diff -r a before
       logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'restored 9'
+      for each in before/{,team-?/}checkpoint; do mv $each $each-mesh; done
+      logged job 40 -n 2 -- $python $here/on_disks.py before 00 teams 1 flush; has 2 'restored nothing'
       rm a/team-2.format-1
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9'
       on_machines 012 '' teams 9 flush
-      on_machines 02 --keep-going teams; has 0 ^restored; has + 'work of 3 teams'
+      for hosts in 02 01; do on_machines $hosts --keep-going teams; has 0 ^restored; has + 'work of 3 teams'; done
     )sh"},
     {.name = "unformed_team_is_not_restored",
      .open = "The job finishes without the second team's work",
