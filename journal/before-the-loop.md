@@ -10,7 +10,7 @@ After a failure, `train` found the state of the last commit. What it derived fro
 
 No choice serves all programs, since `x = state.x` may begin a constant or a variable that the rounds keep equal to the attribute. A refusal of such reads would also refuse a line that prints the step. Scripts read their own values to learn where they are, and read models to set things up, so the third was chosen. Only it was built.
 
-The first state is a second checkpoint, which is saved once, and [flushed after each restore](bugs/training_folder_decays_on_own_disks.md). In every commit it would have been copied at every step. A copy in each process would have given a later job its own initial weights, which differ if the program sets no seed. A commit of an older format has no such checkpoint, and becomes the beginning itself.
+The first state is a second checkpoint, which is saved once, and [given to the present disks after each restore](bugs/training_folder_decays_on_own_disks.md). In every commit it would have been copied at every step. A copy in each process would have given a later job its own initial weights, which differ if the program sets no seed. A commit of an older format has no such checkpoint, and becomes the beginning itself.
 
 **Cost.** A rank keeps one more version of the first state, which has no moments of an optimizer yet, and a recovery restores it too. A job with a folder waits for the disk once before it trains. These were not measured.
 

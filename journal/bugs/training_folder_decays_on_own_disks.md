@@ -4,8 +4,10 @@
 
 **Cause.** [The beginning](../before-the-loop.md) was flushed only by the folder's first job, so `copies` counted over the folder's whole life.
 
-**Fix.** It is flushed after each restore, which gives it to the present disks.
+**Fix.** A later job flushes it, which gives it to the present disks. A recovery saves it again, which is written in the background.
 
-**Cost.** With a folder, each recovery waits for the disk. That was not measured.
+**Failed attempt.** A flush in each recovery let one stalled disk stop the job, as a tester showed.
+
+**Cost.** With a folder, each recovery copies the first state, and ranks keep two versions of it. That was not measured.
 
 **Test.** The scenario of this name.

@@ -108,6 +108,8 @@ class Commits(Keeper):
             self._lost_ranks += *data.pop("lost_ranks", ()), data
         self._hooks.resume(restored.get("hooks"), restored.part < 0, is_resized=restored.parts != ranks)
         self._load(restored)
+        if "batch" in self._state.root:  # An earlier release's position goes before a given one.
+            added.pop("sample", None)
         self._added = {name: each for name, each in added.items() if name not in self._state.root}
         self._state.root.update(self._added)
         self._older = None if "format" in restored else restored
@@ -124,8 +126,12 @@ class Commits(Keeper):
             self._shows_beginning = True
         if not has_beginning or added:
             self._save_beginning()
-        else:
-            self._flush_beginning()  # The job may have other disks now.
+        elif self._has_folder and self._roll_call:  # The job may have other disks now.
+            if self._roll_call.all_say(not beginning.from_disk):
+                self._beginning.skip_alike()
+                self._beginning.save(**beginning)  # That is written in the background, so no recovery waits for a disk.
+            else:
+                self._flush_beginning()
         if "names" in restored and self._resumed and not beginning:
             warnings.warn(_NO_BEGINNING, RuntimeWarning, stacklevel=3)
         self._note_first_draws()
@@ -207,12 +213,8 @@ class Commits(Keeper):
         self._load(self._older)
         return self.watch(list(self._state.originals(torch.nn.Parameter).values()))
 
-    def optimizers(self) -> list[Any]:
-        return [
-            each
-            for inventory in self._inventories.values()
-            for each in inventory.originals(torch.optim.Optimizer).values()
-        ]
+    def originals(self, cls: type) -> list[Any]:
+        return [each for inventory in self._inventories.values() for each in inventory.originals(cls).values()]
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         self._older, pending = None, self._roll_call.pending() if self._roll_call else []
@@ -247,8 +249,7 @@ class Commits(Keeper):
         code after the loop may use."""
         self._vote(commits=False)
         self._checkpoint.end_save()
-        if self._disk_lacks_beginning:
-            self._flush_beginning()
+        self._flush_beginning()
         all_have_ended = self._has_folder and self._roll_call and self._roll_call.all_say(self._end is not None)
         if all_have_ended and self._end:
             self._checkpoint.save(**self._end)

@@ -41,7 +41,7 @@ class Keeper:
         """See `EndOfEpoch`."""
         return tuple
 
-    def optimizers(self) -> list[Any]:
+    def originals(self, cls: type) -> list[Any]:
         return []
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
@@ -182,8 +182,8 @@ class State:
                 batch, *_ = next(
                     dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch)
                 )
-                end: Any = EndOfEpoch(self._keeper.reload)
-                with end.round(self._keeper.optimizers()):
+                end: Any = EndOfEpoch(self._keeper.reload, self._keeper.originals)
+                with end.round():
                     yield batch._replace(begins_epoch=False, ends_epoch=end)
                 own.update(epoch=self.epoch + 1, sample=0)
         own.setdefault("epoch", 0)

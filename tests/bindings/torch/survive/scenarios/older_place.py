@@ -24,6 +24,8 @@ def train(state: State) -> None:
             if batch.ends_epoch:
                 optimizer.step()
                 schedule.step()
+            if "logs" in words and batch.ends_epoch:
+                print("an epoch has ended")
             continue
         optimizer.step()
         optimizer.zero_grad()
@@ -31,6 +33,7 @@ def train(state: State) -> None:
             schedule.step()
         if "logs" in words and dist.get_rank() == 0 and batch.ends_epoch:
             print("an epoch has ended")
+    dist.barrier()
     if dist.get_rank() == 0:
         print("ends at step", state.step, "and the rate", optimizer.param_groups[0]["lr"])
 

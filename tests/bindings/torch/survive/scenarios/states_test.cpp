@@ -160,11 +160,15 @@ const Scenarios kTable{
     older_place("old_folder_trains_on_dropped_batch", {"12 2 finished 270 drop_last", "12 2 finished 257 drop_last"}),
     older_place("old_folder_on_other_size_loses_place", {"18 1 amid 256", "16 1 finished 256"}),
     older_place("old_folder_refuses_ordinary_epoch_loops",
-                {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "13 2 finished 257"}),
-    // The folder's scheduler has made one step, and only the third epoch may add another.
+                {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "12 2 amid 256 told",
+                 "13 2 finished 257"}),
+    // Only a second test of `ends_epoch` shows that the scheduler's step belongs to the batch, and so has been made.
     {.name = "old_folder_steps_scheduler_twice", .script = R"sh(
       cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/finished .
-      OMP_NUM_THREADS=1 must logged job 100 -n 2 -- $python $here/older_place.py finished 256 updates
+      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --grace 1 -- $python $here/older_place.py finished 256 updates $1; }
+      ! train || fail "it has guessed"
+      has + 'RuntimeError: .*once more after the optimizer'
+      must train logs
       has 1 "ends at step 12 and the rate 0.025"
     )sh"},
     {.name = "survive_without_a_round_takes_folder", .script = R"sh(
