@@ -19,7 +19,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
 | [survive_cannot_restore_thin_shard](survive_cannot_restore_thin_shard.md) | fixed | A tensor-parallel layer with one output could not be restored |
 | [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |
-| [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | fixed | After a failure, a variable named a part that had left the state |
+| [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | open | After a failure, a variable named a part that had left the state |
 | [survive_keeps_old_functions](survive_keeps_old_functions.md) | fixed | A failure undid the functions that a loop had set |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |

@@ -4,9 +4,9 @@
 
 **Cause.** A new optimizer or model was restored into the first one, but its parts were made anew. New data were made anew twice, before `train` and as its loop began.
 
-**Fix.** The second load fills the data that the first has made. The parts of a new model or optimizer are restored into the first one's, unless the program's variables still reach those at the commit.
+**Fix, for data.** The second load fills the data that the first has made. At first that could merge a list with one that had moved into a history, as a tester showed.
 
-**What is left** belongs to [state outside `State`](survive_misses_state_outside.md): a variable that goes over to a tensor of another shape, or away from one with hooks or a wrapper. Ranks may differ in what they still reach, and only some would then wrap the model again.
-Refusing every variable that goes over to a new part was rejected, since most are as harmless as the `p` of `for p in model.parameters()`.
+**Failed attempt, for the rest.** The parts of a new model or optimizer were restored into the first one's, if the program's variables no longer reached those. A tester's closure still held them, and got other weights, so that was undone.
+Whether a variable has gone over to the new part is [state outside `State`](survive_misses_state_outside.md). Refusing each that does was rejected, since most are as harmless as the `p` of `for p in model.parameters()`.
 
-**Test.** The scenario of this name.
+**Tests.** The scenario of this name has the data. `survive_detaches_parts_of_new_optimizer` is expected to fail.

@@ -4,6 +4,8 @@
 
 **Cause.** A commit holds no functions, and only a scheduler's plain ones were compared.
 
-**Fix.** `Functions` refuses a commit if those differ from the ones with which the loop began.
+**Fix.** `Functions` refuses a commit if those differ from the ones with which the loop began. That also refuses a method that each round sets before its use, which looks the same.
+
+**What is left.** A new module that has more or fewer hooks than the first gets the first one's. Refusing that was tried, and ended loops that keep a copy of their best model.
 
 **Test.** The scenario of this name.

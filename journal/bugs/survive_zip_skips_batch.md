@@ -4,6 +4,6 @@
 
 **Cause.** `zip` takes the batch first, so the commit came amid a round.
 
-**Fix.** If the state holds a stream, a loop that is a later argument of a `zip` is refused as it begins. Looking whether the stream had moved was rejected, since `iter` alone moves some.
+**Fix.** A loop is refused as it begins if a `zip` has it after a stream of the state, or after a generator or an iterator that names one. Looking whether the stream had moved was rejected, since `iter` alone moves some.
 
 **Test.** The scenario of this name.

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import numpy as np
@@ -26,7 +26,6 @@ from ._resizing import Resizing
 from ._roll_call import RollCall
 from ._state import USE_STEPS, Keeper
 from ._storages import StorageWriter
-from ._vacancies import Vacancies
 from ._wrappers import Record, Wrappers
 
 T = TypeVar("T")
@@ -64,8 +63,7 @@ class Commits(Keeper):
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
         self._resumed_position: Any = None  # The position of that commit.
         self._made: dict[int, Any] = {}  # The data that its loads have made, until the loop begins.
-        self._vacancies: Vacancies | None = None  # From when the loop begins.
-        self._functions: dict[str, Functions] = {}  # Likewise, for each inventory.
+        self._functions: dict[str, Functions] = {}  # For each inventory, from when the loop begins.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
         self._added: dict[str, Any] = {}  # The attributes of the state that are newer than that commit's job.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
@@ -185,13 +183,9 @@ class Commits(Keeper):
             )
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
-        iterables = (
-            each for inventory in self._inventories.values() for each in inventory.originals(Iterable).values()
-        )
-        if any(kind_of(each) is HOLDER for each in iterables):
-            require_first_in_zip()
+        if holders := [each for each in self.originals(object) if kind_of(each) is HOLDER]:
+            require_first_in_zip(holders)
         self._wrappers.begin_loop()
-        vacancies = Vacancies(self._wrappers.parameters())
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
         if resumed:
@@ -202,7 +196,7 @@ class Commits(Keeper):
             self._resumed_position = self._position()
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
         self._lost_state.begin_loop()
-        self._made, self._vacancies = {}, vacancies
+        self._made = {}
         self._functions = {name: Functions(each.by_path()) for name, each in self._inventories.items()}
         return resumed is not None
 
@@ -329,9 +323,7 @@ class Commits(Keeper):
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
-            packed[name] = inventory.pack(
-                storages, own, self._inventories.values(), self._vacancies, self._functions.get(name)
-            )
+            packed[name] = inventory.pack(storages, own, self._inventories.values(), self._functions.get(name))
         packed |= {"registered": self._hooks.registered(), "hooks": self._hooks.record()}
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         return packed | storages.buffers()

@@ -30,8 +30,14 @@ class Functions:
             return
         if not _are_alike(_functions_of(value), self._first[id(first)]):
             raise TypeError(_CHANGED.format(type(value).__name__, path, "functions"))
-        # A new parameter is made anew, and anything else is restored into the first.
-        if value is not first and not _are_alike(_hooks_of(value), {} if torch.is_tensor(first) else _hooks_of(first)):
+        if value is first:
+            return
+        # A new tensor would lose its hooks. A module's further ones pass, since a model's copy has that model's.
+        own, firsts = _hooks_of(value), _hooks_of(first)
+        shared = own.keys() & firsts.keys()
+        if not _are_alike({at: own[at] for at in shared}, {at: firsts[at] for at in shared}) or (
+            own and torch.is_tensor(value)
+        ):
             raise TypeError(_CHANGED.format(type(value).__name__, path, "hooks"))
 
 

@@ -3,8 +3,7 @@
 The objects that a state holds at first are its *originals*. Each is known by the path on which it was first found,
 which is the same in a replacement. They are restored in place, wherever they have moved since, so the program's own
 names for them stay right. Tensors and plain data that come later are made anew. A model or an optimizer that comes
-later must have taken the place of an original of its class, into which it is then restored. So are its tensors,
-lists and dictionaries into that one's, if the program has let go of those: `train` may name them again before its loop.
+later must have taken the place of an original of its class, into which it is then restored.
 
 What `train` has put into the state before its loop is *adopted* for that call. When the loop goes back to a commit,
 those objects are restored in place too, so the variables of `train` stay right.
@@ -30,8 +29,6 @@ from ._storages import StorageReader, StorageWriter, View
 _ADOPTED = "+"  # Begins the path of adopted data, which is made anew where a rank lacks it.
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
 _PLAIN_CONTAINERS = list, dict, collections.deque, collections.Counter, types.SimpleNamespace, np.ndarray
-
-FindVacant = Callable[[list[tuple[Any, Any]], list[Any]], set[int]]  # See `Vacancies`.
 
 
 class _Found(NamedTuple):
@@ -128,7 +125,6 @@ class Inventory:
         storages: StorageWriter,
         extra: Any = None,
         others: Iterable[Inventory] = (),
-        find_vacant: FindVacant | None = None,
         check: Callable[[str, Any], None] | None = None,
     ) -> bytearray:
         """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it.
@@ -136,7 +132,6 @@ class Inventory:
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
-        paths |= self._inherited_paths(found, paths, find_vacant) if find_vacant else {}
         links = self._links(found)
         linked = {id(each) for link in links for each in link[:2]}
         listed = [each for each in found if id(each.value) in linked or self._is_listed(each, paths)]
@@ -168,7 +163,9 @@ class Inventory:
         `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
-        owns = [made.get(at) if made and not path else self._original_at(path) for at, path in enumerate(paths)]
+        adopted = set(map(id, self._adopted.values()))  # Those stand for other entries.
+        kept = {at: each for at, each in (made or {}).items() if id(each) not in adopted}
+        owns = [self._original_at(path) if path else kept.get(at) for at, path in enumerate(paths)]
         objects = [object() if own is None else own for own in owns]
 
         spared = {at for at, each in enumerate(objects) if only_trained and id(each) in self._untrained}
@@ -303,19 +300,6 @@ class Inventory:
                     paths[id(value)] = path
         return paths
 
-    def _inherited_paths(self, found: list[_Found], paths: dict[int, str], find_vacant: FindVacant) -> dict[int, str]:
-        """The same for the parts of the models and optimizers that have taken another's place."""
-        holders = ((each.value, paths.get(id(each.value))) for each in found if isinstance(each.kind, kinds.Holder))
-        replaced = {path: old for new, path in holders if path and (old := self._original_at(path)) is not new}
-        within, heirs = tuple(path + sign for path in replaced for sign in ".["), {}
-        for each in found if replaced else ():
-            if id(each.value) not in paths and each.path.startswith(within):
-                path = _ADOPTED + each.path if _ADOPTED + each.path in self._adopted else each.path
-                if id(old := self._original_at(path)) not in paths and _may_hold(old, each):
-                    heirs[path] = old, each.value
-        vacant = find_vacant(list(heirs.values()), list(replaced.values()))
-        return {id(new): path for path, (old, new) in heirs.items() if id(old) in vacant}
-
     def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
         """Whether it gets an entry. Anything else is written where it is referred to, and comes back as a copy."""
         if isinstance(found.kind, kinds.Container) and id(found.value) not in paths:
@@ -447,15 +431,6 @@ def _is_trained(value: Any) -> bool:
 
 def _is_program_made(value: Any) -> bool:
     return hasattr(type(value), "load_state_dict")
-
-
-def _may_hold(old: Any, new: _Found) -> bool:
-    if type(old) is not type(new.value) or not _is_original(new):
-        return False
-    if new.kind is not kinds.DENSE or kinds.kind_of(old) is not kinds.DENSE:
-        return type(old) in (list, dict)
-    is_special = kinds.is_tied(old) or kinds.is_tied(new.value) or any(kinds.hook_tables_of(old))
-    return not is_special and (old.shape, old.dtype) == (new.value.shape, new.value.dtype)
 
 
 def _has_graph(value: Any) -> bool:

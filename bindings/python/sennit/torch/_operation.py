@@ -30,7 +30,7 @@ class Operation:
         self.channel, self.name, self.request, self.output = channel, name, request, output
         self.outputs = [] if output is None else output.tensors  # The result, once the operation has succeeded.
         self.timeout = channel.timeout  # Seconds from the start of a wait until the operation is given up.
-        self.began = time.monotonic()
+        self.began, self.thread = time.monotonic(), threading.get_ident()
         self.ended = False
         self.error: Error | None = None
         self._ending = threading.Lock()

@@ -23,11 +23,9 @@ def state_of(generator: Any) -> Any:
     return _values.dumps(GENERATOR.read(generator))
 
 
-def reached_from(
-    roots: Iterable[Any], enters: Callable[[type], bool] = lambda _: True, but_for: Iterable[Any] = ()
-) -> Iterator[Any]:
+def reached_from(roots: Iterable[Any], enters: Callable[[type], bool] = lambda _: True) -> Iterator[Any]:
     """The roots, and all that their containers and attributes hold. It runs none of their code."""
-    seen, unread = {id(each): each for each in but_for}, list(roots)
+    seen, unread = {}, list(roots)
     while unread:
         if (cls := type(value := unread.pop())) in LEAVES or id(value) in seen:
             continue
@@ -42,8 +40,8 @@ def reached_from(
                 unread.append(object.__getattribute__(value, "__dict__"))
 
 
-def reached_by_program(but_for: Iterable[Any] = ()) -> Iterator[Any]:
-    """What its running functions can reach outside libraries, which have generators of their own."""
+def _generators_of_program() -> Iterator[Any]:
+    """Those that its running functions can reach. Libraries have their own, as for the names of files."""
 
     @functools.cache
     def enters(cls: type) -> bool:
@@ -56,7 +54,7 @@ def reached_by_program(but_for: Iterable[Any] = ()) -> Iterator[Any]:
         if not is_library(frame.f_globals.get("__name__", "")):
             roots += *frame.f_locals.values(), *frame.f_globals.values()
         frame = frame.f_back
-    return reached_from(roots, enters, but_for)
+    return (each for each in reached_from(roots, enters) if type(each) in GENERATOR_CLASSES)
 
 
 def _seed_of(generator: Any) -> int | None:
@@ -71,9 +69,7 @@ class Outsiders:
         self._modules = [(weakref.ref(each), *marks) for each in modules if (marks := self._marks_of(each))[0]]
         # Each with its seed and its state at the last look, and whether it had moved on from that seed before.
         self._generators = {
-            each: (_seed_of(each), state_of(each), False)
-            for each in reached_by_program()
-            if type(each) in GENERATOR_CLASSES and not restores(each)
+            each: (_seed_of(each), state_of(each), False) for each in _generators_of_program() if not restores(each)
         }
 
     def newly_changed(self) -> list[Any]:

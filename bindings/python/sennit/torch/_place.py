@@ -29,8 +29,8 @@ def _frames_of_program() -> list[types.FrameType]:
     return [each for each in frames if each.f_globals.get("__package__") != __package__]
 
 
-def require_first_in_zip() -> None:
-    """Call while the loop is asked for a round."""
+def require_first_in_zip(holders: list[Any]) -> None:
+    """Call while the loop is asked for a round. Any of the state's holders may be a stream."""
     frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
 
     def leads_here(iterator: Any) -> bool:
@@ -39,8 +39,16 @@ def require_first_in_zip() -> None:
             return iterator.gi_frame in frames
         return type(iterator) in _WRAPPERS and any(map(leads_here, gc.get_referents(iterator)))
 
-    if any(leads_here(later) for each in gc.get_objects() if type(each) is zip for later in each.__reduce__()[1][1:]):
-        raise TypeError(_ZIPPED)
+    def reads_state(iterator: Any) -> bool:
+        if type(iterator) in _WRAPPERS:
+            return any(map(reads_state, gc.get_referents(iterator)))
+        frame = iterator.gi_frame if isinstance(iterator, types.GeneratorType) else None
+        named = frame.f_locals if frame else getattr(iterator, "__dict__", {})
+        return not set(map(id, holders)).isdisjoint(map(id, (iterator, *named.values())))
+
+    for iterators in (each.__reduce__()[1] for each in gc.get_objects() if type(each) is zip):
+        if any(leads_here(each) and any(map(reads_state, iterators[:at])) for at, each in enumerate(iterators)):
+            raise TypeError(_ZIPPED)
 
 
 class Place:

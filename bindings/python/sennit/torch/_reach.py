@@ -17,7 +17,7 @@ from ._state import State
 from ._storages import StorageWriter, View, storage_of
 
 
-def memory_of(value: Any) -> int:
+def _memory_of(value: Any) -> int:
     """It is the same for all views of a tensor."""
     is_dense = type(value) in (torch.Tensor, torch.nn.Parameter) and value.layout is torch.strided
     return (is_dense and storage_of(value).data_ptr()) or id(value)
@@ -28,7 +28,7 @@ class Reach:
     globals, and the attributes of a `State` or a Python module, that the program's code among them names."""
 
     def __init__(self, roots: list[Any], held: list[Any]):
-        wanted = set(map(memory_of, held))
+        wanted = set(map(_memory_of, held))
         self._objects: list[Any] = []
         self._names: set[str] = set()
         scopes, seen, unread = [], {}, list(roots)
@@ -38,7 +38,7 @@ class Reach:
                 if issubclass(cls, (State, types.ModuleType)):
                     scopes += [value] if issubclass(cls, State) or not is_of_a_library(value) else []
                 else:
-                    self._objects += [value] if memory_of(value) in wanted or cls in kinds.GENERATOR_CLASSES else []
+                    self._objects += [value] if _memory_of(value) in wanted or cls in kinds.GENERATOR_CLASSES else []
                     unread += self._referents_of(value)
             if not unread:
                 named = (vars(scope).get(name) for scope in scopes for name in self._names)

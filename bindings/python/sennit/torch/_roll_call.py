@@ -33,10 +33,10 @@ class RollCall:
             raise RuntimeError(self.refusal)
 
     def pending(self) -> list[Operation]:
-        """The collectives and receives that may yet write to a tensor."""
+        """The loop's collectives and receives that may yet write to a tensor. Other threads keep to no rounds."""
         channels = [group._channel for group in list(self._joined.groups)]
         operations = [each for channel in channels for each in (*channel.unfinished.values(), *channel.receives)]
-        return [each for each in operations if not each.ended]
+        return [each for each in operations if not each.ended and each.thread == each.channel.voting_thread]
 
     def finish(self, pending: list[Operation]) -> None:
         """Follows a vote. It leaves out the receives if one may be for a message of a later round."""

@@ -136,9 +136,6 @@ class Wrappers:
             records.append(record._replace(options=None) if options == making.options else record)
         return tuple(records)
 
-    def parameters(self) -> list[torch.Tensor]:
-        return [parameter for each in self._makings for parameter in each.parameters()]
-
     def offer_buckets(self) -> None:
         """The gradients that are loaded next go there."""
         for parameter, place in self._places:

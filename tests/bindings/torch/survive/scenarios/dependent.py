@@ -9,6 +9,7 @@ import os
 import random
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import torch
@@ -118,9 +119,11 @@ def overlapping() -> None:
     """Rank 1 is late, so that what rank 0 has started is still pending as it comes to the commit."""
 
     def train(state: State) -> None:
-        work = None
-        for _ in state.steps(10):
+        work, group, pool = None, dist.new_group(), ThreadPoolExecutor(1)
+        for step in state.steps(10):
             strike(state)
+            if has("thread") and step == 8 + rank:
+                pool.submit(dist.barrier, group)
             if work:
                 work.wait()
             learn(model, torch.randn(6, 8) + (pending := torch.from_numpy(state.pending)))
@@ -132,6 +135,7 @@ def overlapping() -> None:
                 work = dist.all_reduce(pending, async_op=has("sum"))
         if work:
             work.wait()
+        pool.shutdown()
 
     run(train, pending=torch.zeros(8).numpy().copy())
 

@@ -27,7 +27,8 @@ const Scenarios kTable{
     exact("survive_never_reduces_new_parameters", "renewing", {"renewing+head", "renewing+model"}),
     exact("survive_forgets_wrapper_settings", "renewing", {"renewing+switches", "renewing+options"}),
     exact("survive_stops_reducing_after_cast", "casting", {"casting+double"}),
-    exact("survive_commits_amid_async_collective", "overlapping", {"overlapping+sum", "overlapping+message"}),
+    exact("survive_commits_amid_async_collective", "overlapping",
+          {"overlapping+sum", "overlapping+message", "overlapping+thread"}),
     exact("survive_cannot_restore_thin_shard", "sharding", {"sharding+thin"}, {kLatestTorch}),
     exact("survive_setup_reads_stale_shared_value", "configuring", {"configuring+shared"}),
     {.name = "a_late_communication_hook_is_refused", .script = R"sh(

@@ -81,7 +81,14 @@ static const Scenarios kTable{
      .script = "$python $here/hidden_state.py FrozenSet"},
     {.name = "survive_detaches_renamed_parts",
      .versions = {kDebian, kLatestTorch},
-     .script = "$python $here/hidden_state.py Renamed"},
+     .script = "$python $here/hidden_state.py Renamed -k test_data"},
+    {.name = "survive_detaches_parts_of_new_optimizer",
+     .open = "A variable that a round has moved to a new optimizer's or model's part names the old one again",
+     .script = R"sh(
+      logged $python $here/hidden_state.py Renamed -k optimizers_group -k teachers_weights
+      control has 1 '^(OK|FAILED \(failures=.\))$'
+      has 1 '^OK$'
+    )sh"},
     {.name = "survive_refuses_iterative_pruning",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py Pruning"},

@@ -737,6 +737,18 @@ class Renamed(Trials):
         for keeps_first in False, True:
             self.expect_exact(functools.partial(train, keeps_first), prepare)
 
+    def test_data_that_has_moved(self) -> None:
+        def train(state: State) -> Any:
+            if state.step == 0:
+                state.losses, state.history = [], []
+            for number in state.steps(STEPS):
+                step(state)
+                state.history.append(state.losses)
+                state.losses = [number]
+            return state.history
+
+        self.expect_exact(train)
+
     def test_data(self) -> None:
         def prepare(make: Any, state: State) -> Any:
             state.sums = make([0.0])
@@ -786,6 +798,16 @@ class NewFunctions(Trials):
 
         self.expect(change, "other hooks")
 
+    def test_a_copy_may_have_the_models_hook(self) -> None:
+        def keep(state: State) -> None:
+            state.best = copy.deepcopy(state.model)
+
+        def train(state: State) -> None:
+            state.model.register_forward_hook(lambda *_: None)
+            loop(state, lambda: keep(state) or noise())
+
+        self.expect_exact(train, keep)
+
 
 class Stream:
     place = 0
@@ -812,6 +834,7 @@ class Zipped(Trials):
             state.stream = Stream()
 
         self.expect_exact(functools.partial(train, zip), prepare)
+        self.expect_exact(functools.partial(train, lambda steps, _: zip([1] * STEPS, steps)), prepare)
         for pairs in lambda steps, data: zip(data, steps), lambda steps, data: zip(data, (each for each in steps)):
             self.expect_refused("Put the loop first", functools.partial(train, pairs), prepare)
 
