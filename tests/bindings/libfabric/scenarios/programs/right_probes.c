@@ -3,7 +3,10 @@
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+static char text[32 << 10];  // It is too long to be injected, so its send is over when it returns.
 
 static void probe_for(double seconds, MPI_Comm other) {
   int found;
@@ -20,7 +23,7 @@ int main(int argc, char** argv) {
   if (other != MPI_COMM_NULL) {
     if (meets) MPI_Ssend(&pid, 1, MPI_INT, 0, 0, other);
     sleep(1);
-    if (pauses) MPI_Send(&pid, 1, MPI_INT, 0, 1, other), sleep(14);
+    if (pauses) MPI_Send(text, sizeof text, MPI_CHAR, 0, 1, other), mkdir("sent", 0700), sleep(14);
     if (pauses) MPI_Send(&pid, 1, MPI_INT, 0, 1, other);
     return MPI_Finalize();
   }
@@ -28,7 +31,8 @@ int main(int argc, char** argv) {
   if (meets) MPI_Recv(&pid, 1, MPI_INT, 0, 0, other, MPI_STATUS_IGNORE);
   if (pauses) {  // It is paused after the last probe that names it.
     MPI_Probe(0, 1, other, MPI_STATUS_IGNORE);
-    MPI_Recv(&found, 1, MPI_INT, 0, 1, other, MPI_STATUS_IGNORE);
+    MPI_Recv(text, sizeof text, MPI_CHAR, 0, 1, other, MPI_STATUS_IGNORE);
+    while (access("sent", F_OK) != 0) probe_for(0.01, other);
     probe_for(0.5, other);
     kill(pid, SIGSTOP);
     for (int i = 0; i < 120; ++i) usleep(100000), MPI_Iprobe(MPI_ANY_SOURCE, 9, other, &found, MPI_STATUS_IGNORE);
