@@ -15,7 +15,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [old_folder_steps_scheduler_twice](old_folder_steps_scheduler_twice.md) | fixed | An earlier folder at an epoch's end repeated its last update |
 | [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
-| [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | fixed, except under ULFM | `sennit mpirun`'s heartbeats fill the ranks' own logs |
+| [mpirun_beats_into_ranks_logs](mpirun_beats_into_ranks_logs.md) | open | `sennit mpirun`'s heartbeats fill the ranks' own logs |
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
 | [survive_cannot_restore_thin_shard](survive_cannot_restore_thin_shard.md) | fixed | A tensor-parallel layer with one output could not be restored |
 | [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |

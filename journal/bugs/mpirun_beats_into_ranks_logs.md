@@ -6,10 +6,10 @@
 
 **Cause.** A rank's witness reports through standard error, which mpirun copies to the files before the relay filters it.
 
-**Fix.** If Open MPI is asked for such files, the witnesses give no signs of life. A machine that is lost after `MPI_Finalize` is then found by `mpirun`'s keepalives, as at c69290e7. That costs about eight minutes in place of ten seconds, also if only an argument of the program looks like that flag.
+**State.** It is open. Standard error is the only channel that every launcher gives a rank.
 
-**What remains.** The other announcements stay, since standard error is the only channel that every launcher gives a rank. Under ULFM the keepalives are off, so the signs of life stay too. That has no expected failure, because the Open MPI 5 of our tests cannot write these files even without Sennit (`PMIX_ERR_EXISTS`).
+**A fix that was undone.** In 58adce67 the witnesses gave no signs of life if Open MPI was asked for such files. A model that tested it found two worse bugs. A machine that was lost after `MPI_Finalize` held the job until `mpirun`'s keepalives failed, which by its manual takes eight minutes. And a finalized rank that was still saving could be killed after another rank's error.
 
 **Rejected.** To clean the files afterwards would rewrite users' logs, and miss those on other machines. A port of the command's own would need an opening in firewalls.
 
-**Tests.** The scenario of this name, `job_with_logs_fails_for_machine_lost_after_finalize`, and `SennitMpirun.StopsSignsOfLifeOnlyIfTheyWouldFillLogsAndMpirunSendsKeepalives`.
+**Test.** The scenario of this name is an expected failure.

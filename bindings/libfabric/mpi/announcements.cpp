@@ -27,14 +27,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Its arguments are the announcement, the rank's address, a word that is empty if it is to give signs of life, and the
-/// rank's lineage if its output leads straight to the launcher. It runs in the background, so that it is no child for
-/// which the program might wait. A wrapper that adopts or traces it may still wait for it or kill it, and it then
-/// watches only the rank.
+/// Its arguments are the announcement, the rank's address, and the rank's lineage if its output leads straight to the
+/// launcher. It runs in the background, so that it is no child for which the program might wait. A wrapper that adopts
+/// or traces it may still wait for it or kill it, and it then watches only the rank.
 constexpr char kWitness[] = R"(exec 3<&0; {
-  rank=$1 quiet=$2; shift 2
+  rank=$1; shift
   say() { printf '%s\n%s\n' "$0 $1 $rank $2 ." "$0 $1 $rank $2 ."; }
-  beat() { [ -z "$1" ] || [ "$quiet$heart" ] || { while [ -e "/proc/$1" ] && say alive; do sleep 1 >/dev/null; done & heart=$!; }; }
+  beat() { [ -z "$1" ] || [ "$heart" ] || { while [ -e "/proc/$1" ] && say alive; do sleep 1 >/dev/null; done & heart=$!; }; }
   read -r state <&3
   while read -r field id; do
     case $field in PPid: | TracerPid:) case " $* " in *" $id "*) set -- ;; esac ;; esac
@@ -127,8 +126,7 @@ void start_witness() {
   });
 
   const std::string prefix(announcement()), address = own_address.to_string();
-  const char* const quiet = std::getenv("FI_SENNIT_NO_SIGNS_OF_LIFE");
-  std::vector<const char*> words{"sh", "-c", kWitness, prefix.c_str(), address.c_str(), quiet != nullptr ? quiet : ""};
+  std::vector<const char*> words{"sh", "-c", kWitness, prefix.c_str(), address.c_str()};
   for (const std::string& process : processes) words.push_back(process.c_str());
   words.push_back(nullptr);
   const char* const own_path = std::getenv("PATH");

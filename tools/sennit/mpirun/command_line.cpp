@@ -94,24 +94,12 @@ bool wants_fault_tolerance(const Words& arguments) {
   return std::ranges::none_of(kOff, [&](const char* off) { return strcasecmp(off, value.c_str()) == 0; });
 }
 
-/// The arguments and Open MPI's variables, as one text.
-std::string open_mpi_choices(Words words) {
+/// Whether a flag, parameter or variable of Open MPI is named that lets ranks run on after another has crashed.
+bool may_outlast_crashes(Words words) {
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (std::strstr(*entry, "_MCA_") != nullptr) words.emplace_back(*entry);
   }
-  return fmt::format("{}", fmt::join(words, " "));
-}
-
-/// Whether Open MPI is asked to copy each rank's output to a file, where the relay cannot filter it.
-bool keeps_ranks_logs(const Words& arguments) {
-  return std::regex_search(
-      open_mpi_choices(arguments),
-      std::regex("[-_]output[-_]filename|--output[ =]([a-z:-]{1,32},){0,8}(dir|directory|file|filename)="));
-}
-
-/// Whether a flag, parameter or variable of Open MPI is named that lets ranks run on after another has crashed.
-bool may_outlast_crashes(const Words& arguments) {
-  const std::string all = open_mpi_choices(arguments);
+  const std::string all = fmt::format("{}", fmt::join(words, " "));
   constexpr std::array kNames{"enable-recovery", "enable_recovery", "recoverable", "continuous", "non_zero", "nonzero"};
   return std::ranges::any_of(kNames, [&](const char* name) { return all.find(name) != std::string::npos; });
 }
@@ -189,9 +177,6 @@ Words for_open_mpi(int version, const Words& arguments) {
   if (version >= 5 && wants_fault_tolerance(arguments) && !given_parameter(arguments, kKeepalive))
     words.insert(words.end(), {"--prtemca", kKeepalive, "0"});
   if (version >= 5 && wants_fault_tolerance(arguments)) std::ranges::copy(wrap_ranks(), std::back_inserter(words));
-  // Signs of life would fill those logs. Without ULFM, mpirun's keepalives find a machine that is lost after
-  // MPI_Finalize.
-  if (keeps_ranks_logs(arguments) && !wants_fault_tolerance(arguments)) setenv("FI_SENNIT_NO_SIGNS_OF_LIFE", "1", 1);
   const Words flags = open_mpi_exports(arguments);
   // In version 5, the ranks that MPI_Comm_spawn starts get only the variables that this parameter lists.
   if (constexpr char kInherited[] = "pmdl_ompi_include_envars";

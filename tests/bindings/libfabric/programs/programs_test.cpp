@@ -297,15 +297,6 @@ TEST(SennitMpirun, LetsOpenMpi5StartTheComponentThatItsWindowsNeed) {
   EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca pml ^ucx "));
 }
 
-TEST(SennitMpirun, StopsSignsOfLifeOnlyIfTheyWouldFillLogsAndMpirunSendsKeepalives) {
-  const auto is_quiet = HasSubstr("-x FI_SENNIT_NO_SIGNS_OF_LIFE");
-  for (const char* flags : {"--output-filename logs", "--output tag,dir=logs", "--output=file=log"})
-    EXPECT_THAT(passed_to_mpirun("5.0.7", "", flags).output, is_quiet);
-  EXPECT_THAT(passed_to_mpirun("4.1.4", "OMPI_MCA_orte_output_filename=logs").output, is_quiet);
-  for (const char* flags : {"", "--output tag", "--with-ft ulfm --output dir=logs"})
-    EXPECT_THAT(passed_to_mpirun("5.0.7", "", flags).output, Not(is_quiet));
-}
-
 TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
   EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k").output, HasSubstr("-x SENNIT_KEY"));
   for (const ShellResult& result : {passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1"),

@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .script = R"sh(
+    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .open = "A log gains two lines a second", .script = R"sh(
       . "$here/mpi.sh"
       echo $'#include <mpi.h>\nint main() { MPI_Init(0, 0); return MPI_Finalize(); }' >solver.c
       from=$tmp compile solver
@@ -12,18 +12,6 @@ static const Scenarios kTable{
       lines() { across 60 h0,h1 --output-filename logs$1 -np 2 sh -c "$program; sleep $1; true" >&2 && wc -l <logs$1/1/rank.0/stderr >lines$1; }
       control each lines 0 15
       holds "$(<lines15)" '<=' $(($(<lines0) + 6))
-    )sh"},
-    // The keepalives are made quicker, since they would take eight minutes.
-    {.name = "job_with_logs_fails_for_machine_lost_after_finalize", .seconds = 15, .script = R"sh(
-      . "$here/mpi.sh"
-      compile late_results
-      lab 2
-      export OMPI_MCA_oob_tcp_keepalive_{time,intvl,probes}=2
-      logged across 60 h0,h1 --output-filename $tmp/ranks -np 2 $program 100 &
-      control await 30 2 ^finished
-      control netlab cut 1
-      wait $!
-      case $? in 0 | 124 | 137) fail "the job has not failed" ;; esac
     )sh"},
     {.name = "mpirun_ends_with_true_status",
      .cases = {"finish", "quick", "script", "abort", "exit", "kill", "pause", "cut", "cut_and_kill"},
