@@ -62,5 +62,8 @@ Most waiters failed 9.3 to 9.8 s into the block, so the hub's word had gone on f
 
 An error after 11.4 s in `workers`, with seed 36477, was `late_own_pause_puts_error_off`. The waiter had asked for 6.7 s, was paused for 4 s, and then listened for 0.7 s. The judge of that day allowed 0.45 s. The present one allows the documented listening, and accepts the record.
 
+The trial `APauseAmidTheLossOfLargePacketsDoesNotRestartTheDeadline` failed once on three overloaded cores. A worker had no error for a rank that never started after 11 s, of which it had waited 4.7 s for a core.
+Its watch may have begun seconds after the post. The judge no longer excuses such early waits. The test keeps no record, so that is a guess.
+
 The expected failures `lease_gives_up_live_peer` and `unmeasured_loss_adds_to_outage` were single seeds, which changes of the protocol turned into other runs. They now stage their causes on the link alone.
 In an hour at 30% loss, one of 16 ports seems blocked for over 5 s. In 13 of 100 spells of new loss a word grows 3.5 s old, and in none if the loss was known.

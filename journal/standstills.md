@@ -58,5 +58,5 @@ These were tried for the second. The switches of the first rows are in f734f605.
 | The first, and heavy loss is forgotten while most runs wait that long. | 0 of 32 | 61 to 67 |
 | **The same, once that has lasted 100 ms** | 0 of 32 | 62 to 71 |
 
-At 550 µs a packet, one seed of eight still fails. Without the 100 ms, one sender that lost its core amid a burst wiped the estimate, and the trial `lossy` stood still for 6.5 s.
+At 550 µs a packet, one seed of eight still failed, and none of 32 did in a later search. Without the 100 ms, one sender that lost its core amid a burst wiped the estimate, and the trial `lossy` stood still for 6.5 s.
 In 4f675bee, which has the last row, seed 2000000000128 of a test seems to meet [an open bug](bugs/heavy_loss_gives_up_live_peers.md). It now passes, but nothing was done to mend it. With the loss forced to 40 and 47%, that bug struck 12 of 6,000 runs with the change, and 9 without.

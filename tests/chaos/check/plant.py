@@ -1,5 +1,6 @@
 """Plants one error at a time in a copy of a true record. The judge must then find more violations of that promise."""
 
+import contextlib
 from collections.abc import Callable
 
 import numpy as np
@@ -607,13 +608,31 @@ PLANTS = dict(
 )
 
 
+class Caught(Exception):
+    pass
+
+
+class UntilCaught(Verdict):
+    """Stops the judge once a promise has more violations than the true record's, since a whole pass takes seconds."""
+
+    def __init__(self, promise: int, true: Verdict) -> None:
+        super().__init__()
+        self.promise, self.allowed = promise, true.broken[promise]
+
+    def check(self, promise: int, kept: object, describe: Callable[[int], str]) -> None:
+        super().check(promise, kept, describe)
+        if self.broken[self.promise] > self.allowed:
+            raise Caught
+
+
 def try_all(trial, judge, folder, true, was_named):
     """Adds to the totals of the true record's verdict. A named trial without a list of its own takes its judge's."""
     general = {judge_mesh.Record: MESH, Record: JOBS}.get(judge.Record, []) if was_named else []
     for promise, name, plant in PLANTS.get(trial, general):
-        record, verdict = judge.Record(folder), Verdict()
+        record, verdict = judge.Record(folder), UntilCaught(promise, true)
         plant(record)
-        judge.judge(record, verdict)
+        with contextlib.suppress(Caught):
+            judge.judge(record, verdict)
         caught = verdict.broken[promise] > true.broken[promise]
         true.totals["plants caught" if caught else "plants missed"] += 1
         if not caught:

@@ -117,6 +117,10 @@ static const sennit::test::Scenarios kTable{
         --network-seed 2
     )sh"},
 
+    {.name = "replacement_at_dead_ranks_ports_is_written_off",
+     .open = "A replacement that has taken another dead rank's ports is written off as soon as it is admitted",
+     .script = "logged sennit sim checkpoints --seed 33051774"},
+
     // Simulated: a process is paused or dead, and others that had pinged it must keep their leases.
     {.name = "stopped_contact_blocks_port",
      .script = "each 'logged sennit sim faults --seed' 1692007026 1692008300 1692008758"},
@@ -143,7 +147,7 @@ static const sennit::test::Scenarios kTable{
      .open = "At 30% loss, a port seems blocked for so long that a harmless outage would fail its sessions",
      .script = "unit_test test_link 'Machines.DISABLED_HeavyLoss*'"},
     {.name = "many_readers_get_small_pieces",
-     .open = "Each of 600 readers gets 32 KiB in a round trip",
+     .open = "Each of 600 readers gets under 32 KiB in a round trip",
      .script = "unit_test test_sim 'Readers.DISABLED_*'"},
     {.name = "short_outages_add_up",
      .open = "Two pauses of almost 5 s in turn fail a session",
