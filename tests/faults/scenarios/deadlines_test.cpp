@@ -62,6 +62,29 @@ static const sennit::test::Scenarios kTable{
       holds "$seconds" '<=' 10
     )sh"},
 
+    // A machine has 600 idle sessions with six hubs. The port of one is then blocked both ways.
+    {.name = "tcp_blocked_port_is_reported_late",
+     .seconds = 30,
+     .open = "Over tcp, the errors take 15 s or more",
+     .script = R"sh(
+      trial() {
+        export NETLAB=$1 SENNIT_PROVIDERS=$1 SENNIT_INTERFACE=eth0
+        lab 2 clean
+        : >"$log"
+        for port in {7000..7005}; do netlab on 0 crowd hub $(netlab addr 0):$port & done
+        netlab on 1 crowd_of_hubs $(netlab addr 0):7000 6 >>"$log" &
+        control await 60 1 waiting
+        sleep 3
+        control netlab on 0 nft "table inet t {
+          chain i { type filter hook input priority 0; meta l4proto $1 th dport 7000 drop; }
+          chain o { type filter hook output priority 0; meta l4proto $1 th sport 7000 drop; }; }"
+        await 10 100 '^lost 0$'; has 100 '^lost 0$'
+        netlab down
+      }
+      control trial udp
+      trial tcp
+    )sh"},
+
     // 4,800 sessions between two machines rely on their heartbeats. One process after another stops, on both sides, so
     // that some of them have been speaking for their machines. Only what waits for those may fail, and it must in time.
     {.name = "no_process_speaks_for_its_machine", .cases = {"udp", "tcp"}, .seconds = 40, .script = R"sh(
