@@ -36,6 +36,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [tcp_backlog_gives_up_live_peers](tcp_backlog_gives_up_live_peers.md) | open | Over `tcp`, heavy loss or a link that slows down fails live peers |
 | [replacement_at_dead_ranks_ports_is_written_off](replacement_at_dead_ranks_ports_is_written_off.md) | open | A replacement at another dead rank's ports was written off at once |
 | [tcp_blocked_port_is_reported_late](tcp_blocked_port_is_reported_late.md) | open | Over `tcp`, a blocked port is reported late among hundreds of idle sessions |
+| [rare_seeds_break_deadlines](rare_seeds_break_deadlines.md) | open | Four fresh seeds have a stuck send, a late error or a needless failure |
 | [policer_gives_up_live_peers](policer_gives_up_live_peers.md) | open | Behind a rate limit of 1 MB/s without a queue, live peers are given up |
 | [link_that_slows_gives_up_live_peers](link_that_slows_gives_up_live_peers.md) | open | A fast link that slows to 1 Mbit/s amid a transfer can fail a live peer |
 | [read_only_shm_ends_surviving_job](read_only_shm_ends_surviving_job.md) | fixed | With a read-only /dev/shm, every surviving job failed |

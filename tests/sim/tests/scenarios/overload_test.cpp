@@ -117,6 +117,10 @@ static const sennit::test::Scenarios kTable{
         --network-seed 2
     )sh"},
 
+    {.name = "rare_seeds_break_deadlines",
+     .cases = {"1731058619", "731058769", "2000731058667", "3000731071849"},
+     .open = "A send is stuck, an error is late, or a live peer is given up",
+     .script = "logged sennit sim faults --seed $1"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
      .open = "A replacement that has taken another dead rank's ports is written off as soon as it is admitted",
      .script = "logged sennit sim checkpoints --seed 33051774"},
