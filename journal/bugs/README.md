@@ -7,6 +7,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [recover_without_memory_forgets_lost_ranks](recover_without_memory_forgets_lost_ranks.md) | fixed | A `recover` that ran out of memory could forget who was lost |
 | [claimed_gap_overflows_debt](claimed_gap_overflows_debt.md) | fixed | A huge gap that a peer claimed overflowed the machine's debt |
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |
 | [old_folder_on_other_size_loses_place](old_folder_on_other_size_loses_place.md) | fixed | An earlier folder lost its place in a job of another size |

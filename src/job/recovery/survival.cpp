@@ -372,16 +372,17 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   if (epoch != 0) endpoints_.enter(epoch);
   job_.begin_epoch_of_regions(view_ && view->ranks_lost_since(*view_, slot_).empty());
   job_.program().forget_failure();
-  view_ = std::move(view);
-  ranks_ = std::move(ranks);
-  job_.with_domain([this](fabric::DomainState& domain) {
+  job_.with_domain([&](fabric::DomainState& domain) {
     if (teams_) return;  // They follow the views themselves.
-    domain.inspector.wider_job().for_each_rank = [entered = std::weak_ptr(view_)](const auto& visit) {
+    domain.inspector.wider_job().for_each_rank = [entered = std::weak_ptr(view)](const auto& visit) {
       if (const auto kept = entered.lock())
         std::ranges::for_each(kept->members, std::cref(visit), &membership::Member::application);
     };
   });
   borrower_.enter_epoch();
+  // Nothing below may throw, since a repeated call reports who has been lost since `view_`.
+  view_ = std::move(view);
+  ranks_ = std::move(ranks);
   epoch_ = epoch;
   job_.rank = static_cast<Rank>(view_->rank_of(slot_, slot_).value_or(0));
   job_.size = static_cast<std::uint32_t>(ranks_.size());

@@ -134,7 +134,7 @@ END
       lab 4 clean
       machines 4 7000 0 -n 8 -- "$python" rank.py $1 >>said
       control await 60 8 ready said
-      must within 30 sees '8 ranks on 4 machines'
+      must after_start sees '8 ranks on 4 machines'
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
