@@ -104,7 +104,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K57 | A collective's error is late if all nine watchers stop. | **Open:** `all_watchers_take_news_with_them`. |
 | K58 | A held answer, or a hub that answers only probes, puts an error off. | [Shown to be impossible](bugs/hub_trusts_any_answer.md). It has no expected failure. |
 | K59 | A rank that dies before it joins costs the whole timeout. | [Shown to be impossible](bugs/unjoined_rank_costs_whole_timeout.md): `unjoined_rank_costs_whole_timeout`. |
-| K60 | In Python, disposing of a leftover message seemed to restart a peer's deadline. | No bug. `python_leftover_hides_death` tries it, and the error comes after 8.5 s. |
+| K60 | In Python, disposing of a leftover message restarted a peer's deadline. | [Fixed](bugs/python_leftover_hides_death.md): `python_leftover_hides_death`. |
 
 ## Needless failures
 

@@ -344,3 +344,13 @@ A model that had not written them found these. The testers' own checks of the fi
 
 It also failed once with only 128 of 800 errors after 10 s, beside compilers and other suites. The same happened in 4 of 4 runs that shared three cores with a job of 1,000 processes, and the second round of errors was late in 1 of 9 beside lighter loads.
 The waiter serves 100 endpoints, and its waits for a core count as pauses, after which it listens. In timed runs, 0.6 s of such waits gave an error after 8.8 s, 1.4 s after 9.4 s, and 5.8 s after 10.6 s. In another late run it had a core for under 1 s of the 10.
+
+## Later ports that reviewers found weaker
+
+Models that had not written them found these. The testers' own checks pass, except where a bug's page says otherwise.
+
+- The `old_folder` scenarios compare no weights, and have no control and no growing job.
+- `survive_without_a_round_takes_folder` has no running trainer, and `training_folder_lacks_its_beginning` no control.
+- `survive_commits_amid_async_collective` lacks the large tensor. Under load it can pass without meeting its fault, as can `torch_ctrl_c_becomes_runtime_error`.
+- `spare_leaves_job_that_never_began` has no restart, growth or control.
+- The program `long_step` no longer demands notice at its first `should_resize`.

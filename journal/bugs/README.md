@@ -7,6 +7,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [survive_zip_skips_wrapped_streams_batch](survive_zip_skips_wrapped_streams_batch.md) | open | A wrapped stream that is zipped before the loop loses a batch at each failure |
+| [python_leftover_hides_death](python_leftover_hides_death.md) | fixed | Discarding a silent peer's message put its error off |
 | [recover_without_memory_forgets_lost_ranks](recover_without_memory_forgets_lost_ranks.md) | fixed | A `recover` that ran out of memory could forget who was lost |
 | [claimed_gap_overflows_debt](claimed_gap_overflows_debt.md) | fixed | A huge gap that a peer claimed overflowed the machine's debt |
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |

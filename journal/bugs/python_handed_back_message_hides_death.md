@@ -13,4 +13,4 @@ If it kept giving up a receive for that other message, no error had come after 2
 
 **Cost.** None.
 
-**A suspicion that did not hold (K60).** By reading, taking an adopted message or discarding a claimed one would still end the watch. The scenario `python_leftover_hides_death` tries both. With a discard after 6 s, the error came after 8.5 s, as without it. The sender of an adopted message has closed, so the first poll fails at once.
+**A suspicion that half held (K60).** By reading, taking an adopted message or discarding a claimed one would still end the watch. The scenario `python_leftover_hides_death` tries both. A discard [did so in some runs](python_leftover_hides_death.md). The sender of an adopted message has closed, so the first poll fails at once.

@@ -96,8 +96,9 @@ void Requests::record(Completion& completion) {
     wake(completion.context);
     let_go(std::move(entry.mapped()));
   }
-  // A message that is peeked at, or has gone back, may be had again for as long as its sender is dead.
-  if (completion.status.ok() && completion.operation != Operation::peek && !owner_.receives.has_gone_back(completion)) {
+  // A dead sender's message can still be peeked at or discarded, or had again if it has gone back.
+  const bool is_local = completion.operation == Operation::peek || completion.operation == Operation::discard;
+  if (completion.status.ok() && !is_local && !owner_.receives.has_gone_back(completion)) {
     owner_.polled_peers.forget(completion.peer);
   }
   if (completion.status == Errc::revoked) {

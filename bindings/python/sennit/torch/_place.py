@@ -20,7 +20,7 @@ commit could come amid a step. Use the loop in one `for`, and tell by the step w
 _ZIPPED = """`zip` takes a round's data before it asks the state's loop, which commits, so a failure would lose them. \
 Put the loop first, as in `zip(state.steps(count), stream)`"""
 
-_WRAPPERS = enumerate, itertools.islice
+_WRAPPERS = enumerate, itertools.islice, filter, map, tuple  # A map keeps its iterators in a tuple.
 _STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
 
 

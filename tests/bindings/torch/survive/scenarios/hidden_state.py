@@ -835,8 +835,25 @@ class Zipped(Trials):
 
         self.expect_exact(functools.partial(train, zip), prepare)
         self.expect_exact(functools.partial(train, lambda steps, _: zip([1] * STEPS, steps)), prepare)
-        for pairs in lambda steps, data: zip(data, steps), lambda steps, data: zip(data, (each for each in steps)):
+        for pairs in (
+            lambda steps, data: zip(data, steps),
+            lambda steps, data: zip(data, (each for each in steps)),
+            lambda steps, data: zip(map(float, data), steps),
+        ):
             self.expect_refused("Put the loop first", functools.partial(train, pairs), prepare)
+
+
+class ZippedThroughGenerators(Trials):
+    def test_the_loop_must_come_first(self) -> None:
+        def train(state: State) -> None:
+            batches = (each for each in state.stream)
+            for first, second in zip((each for each in batches), state.steps(STEPS)):
+                step(state, noise() / (first + second))
+
+        def prepare(state: State) -> None:
+            state.stream = Stream()
+
+        self.expect_refused("Put the loop first", train, prepare)
 
 
 class Parametrization(Trials):
