@@ -321,9 +321,9 @@ So it **demands less** than it did, and what that run showed is among the known 
 
 The trial `storm` once missed the plant "a confirmed message is lost", with no violation in its true record. That record was not kept. By reading, the plant removed only receives that had named the message. The judge also counts one that lies whole in a killed receiver's buffer, so such a message was not lost at all. The plant now removes that receive too. The judge is unchanged.
 
-## Ports that are still weaker than their checks
+## Ports that were weaker than their checks
 
-A model that had not written them found these. The testers' own checks of the first two pass on 0884e05c.
+A model that had not written them found these. Each has since got its fault, limits and control back, as another model confirmed.
 
 - `later_spare_is_never_told` allows about 200 flushes in place of two, and has no control.
 - `room_to_grow_refuses_whole_disks` lacks its crash and its control.
