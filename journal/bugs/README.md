@@ -7,6 +7,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
+| [tracebacks_mix_in_scenarios_log](tracebacks_mix_in_scenarios_log.md) | fixed | Two ranks' tracebacks mixed within a line, and failed a scenario |
 | [survive_zip_skips_wrapped_streams_batch](survive_zip_skips_wrapped_streams_batch.md) | open | A wrapped stream that is zipped before the loop loses a batch at each failure |
 | [python_leftover_hides_death](python_leftover_hides_death.md) | fixed | Discarding a silent peer's message put its error off |
 | [recover_without_memory_forgets_lost_ranks](recover_without_memory_forgets_lost_ranks.md) | fixed | A `recover` that ran out of memory could forget who was lost |
