@@ -33,6 +33,9 @@ void add(Stored& stored, FileSystem& files, const Path& folder) {
   }
 }
 
+/// A link to nothing counts, so that it is reported and not passed over.
+bool may_be_folder(const Path& path) { return is_directory(path) || (is_symlink(path) && !exists(path)); }
+
 /// By the names of their own folders, which may also be given directly.
 std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vector<std::string>& folders) {
   std::map<std::string, Stored> all;
@@ -40,7 +43,7 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
   const auto consider = [&](const Path& folder) {
     const std::string name = folder.filename(), above = folder.parent_path().filename();
     const std::string team = team_of_folder(above) ? above + "/" : "";
-    if (name.starts_with(folder_name_of("")) && is_directory(folder) && seen.insert(canonical(folder)).second)
+    if (name.starts_with(folder_name_of("")) && may_be_folder(folder) && seen.insert(weakly_canonical(folder)).second)
       add(all[team + name], files, folder);
   };
   for (const std::string& typed : folders) {
@@ -49,7 +52,7 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
     consider(folder);
     for (const std::string& name : files.list(folder)) {
       consider(folder / name);
-      if (!team_of_folder(name) || !is_directory(folder / name)) continue;
+      if (!team_of_folder(name) || !may_be_folder(folder / name)) continue;
       for (const std::string& inner : files.list(folder / name)) consider(folder / name / inner);
     }
   }
@@ -123,6 +126,16 @@ Path link_towards(FileSystem& files, const Path& folder, const WriteId& id) {
   return link != paths.end() ? *link : Path();
 }
 
+/// Whether a job of this user would refuse to enter the checkpoint's folder, or the version's.
+bool is_foreign(const Path& folder, const WriteId& id) try {
+  const Path above = folder.parent_path();
+  KernelFileSystem files(team_of_folder(above.filename().string()) ? above.parent_path() : above);
+  for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) files.list(folder / Entry{id, kind}.name());
+  return false;
+} catch (const std::system_error& error) {
+  return error.code().value() == kForeign;
+}
+
 std::set<std::uint64_t> teams_in(const std::map<std::string, Stored>& all) {
   std::set<std::uint64_t> teams;
   for (const auto& [title, stored] : all) teams.insert(team_of_folder(title.substr(0, title.find('/'))).value_or(0));
@@ -163,6 +176,9 @@ bool verify(FileSystem& files, const Stored& stored) {
     for (const Path& folder : stored.folders) {
       if (const Path link = link_towards(files, folder, id); !link.empty()) {
         report += fmt::format("  {} is a link, which no job follows: put its target there\n", link.string());
+        is_sound = false;
+      } else if (is_foreign(folder, id)) {
+        report += fmt::format("  no job of this user reads {}: {}\n", folder.string(), cause_of(kForeign));
         is_sound = false;
       }
       if (const std::uint64_t other = Listing(files, folder).version_forked_from(id)) {

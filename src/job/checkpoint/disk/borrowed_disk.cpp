@@ -78,7 +78,7 @@ Message look_up(ConstBytes bytes) {
     require(answer.size() <= question.size_bytes, std::errc::value_too_large);
     return answer;
   }
-  require(Entry::parse(path.parent_path().filename()).has_value(), std::errc::protocol_error);
+  require(Entry::parse(path.parent_path().filename()) || team_of_sign(path.filename().string()), std::errc::protocol_error);
   const std::unique_ptr<OpenFile> file = files.open(path);
   require(file != nullptr, std::errc::no_such_file_or_directory);
   if (question.kind == Question::Kind::size) {

@@ -29,6 +29,23 @@ FileDescriptor open_in(int folder, const Path& name, int flags) {
   return file;
 }
 
+/// Whether the last name on the path that exists is a link to nothing.
+bool dangles(Path path) {
+  struct stat status{};
+  while (::lstat(path.c_str(), &status) != 0) {
+    if (errno != ENOENT) fail(path);
+    if (!path.has_relative_path()) return false;
+    path = path.parent_path();
+  }
+  return S_ISLNK(status.st_mode) && ::stat(path.c_str(), &status) != 0;
+}
+
+FileDescriptor open_through_links(const Path& folder) {
+  FileDescriptor file(::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (const int code = errno; !file) fail(folder, code == ENOENT && dangles(folder) ? kDangling : code);
+  return file;
+}
+
 struct stat status_of(const FileDescriptor& file) {
   struct stat status{};
   if (::fstat(file.get(), &status) != 0) fail({});
@@ -64,6 +81,13 @@ class KernelFile final : public OpenFile {
 };
 
 }  // namespace
+
+std::string cause_of(int code) {
+  if (code == EBADMSG) return "a copy is torn, corrupt or of another version";
+  if (code == kForeign) return "it, or a folder in it, is a link or belongs to another user: name a folder of your own";
+  if (code == kDangling) return "a link on the way to it leads nowhere: mount its disk, or make the link's target";
+  return std::generic_category().message(code);
+}
 
 bool make_folders(FileSystem& files, const Path& folder) try {
   return files.make_folder(folder);
@@ -103,7 +127,7 @@ bool KernelFileSystem::is_trusted(uid_t owner, const FileDescriptor& parent) con
 
 FileDescriptor KernelFileSystem::enter(const Path& folder) const {
   const Path below = below_named(folder);
-  FileDescriptor reached = open_in(AT_FDCWD, below.empty() ? folder : named_, O_PATH | O_DIRECTORY);
+  FileDescriptor reached = open_through_links(below.empty() ? folder : named_);
   for (const Path& name : below) {
     const FileDescriptor parent = std::exchange(reached, open_in(reached.get(), name, O_PATH | O_NOFOLLOW));
     const struct stat status = status_of(reached);

@@ -18,6 +18,11 @@ using Path = std::filesystem::path;
 
 /// The `errno` for a link, or for what belongs to another user.
 inline constexpr int kForeign = EXDEV;
+/// The `errno` for a folder behind a link whose target is missing. Its disk may only be away, so it is not empty.
+inline constexpr int kDangling = ENOLINK;
+
+/// One of these, or any other `errno`, in words.
+std::string cause_of(int code);
 
 /// A file that stays readable when its name is changed or removed.
 class OpenFile {

@@ -8,12 +8,6 @@ namespace {
 constexpr std::array kRecalled{&Folder::job,    &Folder::latest_job, &Folder::base_job,   &Folder::base_version,
                                &Folder::writes, &Folder::durable,    &Folder::interrupted};
 
-std::string cause_of(int code) {
-  if (code == EBADMSG) return "a copy is torn, corrupt or of another version";
-  if (code == kForeign) return "it, or a folder in it, is a link or belongs to another user: name a folder of your own";
-  return std::generic_category().message(code);
-}
-
 }  // namespace
 
 void DiskSteps::recall(Step next) {

@@ -10,17 +10,34 @@ namespace {
 
 constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
-/// The last team beyond the job's own that has left its sign, and has a version of this checkpoint. Otherwise 0.
-std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint) try {
+/// A job needs no right to list the user's folder. Without that, it asks for the further teams' signs by name.
+std::vector<std::string> names_beside(ReadableFiles& files, const Folder::Teams& teams) try {
+  return files.list(teams.named);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::permission_denied) throw;
+  std::vector<std::string> signs;
+  for (std::uint64_t team = teams.count; files.open(teams.named / sign_of_team(team)); ++team)
+    signs.push_back(sign_of_team(team));
+  return signs;
+}
+
+bool may_have_version(ReadableFiles& files, const Path& folder) try {
+  const Listing listing(files, folder);
+  return listing.latest_committed() || listing.later_format != 0;
+} catch (const std::system_error&) {
+  return true;
+}
+
+/// The last team beyond the job's own that has left its sign, unless it is seen to have no version of this checkpoint.
+/// Otherwise 0.
+std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint) {
   std::uint64_t last = 0;
-  for (const std::string& name : files.list(teams.named)) {
+  for (const std::string& name : names_beside(files, teams)) {
     const std::uint64_t team = team_of_sign(name).value_or(0);
-    if (team >= teams.count && Listing(files, teams.named / folder_name_of_team(team) / checkpoint).latest_committed())
+    if (team >= teams.count && may_have_version(files, teams.named / folder_name_of_team(team) / checkpoint))
       last = std::max(last, team);
   }
   return last;
-} catch (const std::system_error&) {
-  return 0;  // A job needs no right to list the folder above its own.
 }
 
 }  // namespace
@@ -30,13 +47,13 @@ void Survey::list() {
   findings_.resize(ranks + borrowed().size());
   std::uint64_t last_team = 0;
   const auto add = [&](ReadableFiles& files, std::size_t disk) {
-    if (site_.folder.teams)
-      last_team = std::max(last_team, last_team_in(files, *site_.folder.teams, site_.folder.path.filename()));
     findings_[disk] = kUnreadable;
     attempt([&] {
       const Listing own(files, site_.folder.path);
       listing_.add(own);
       latest_on_[disk] = own.latest_committed();
+      if (site_.folder.teams)
+        last_team = std::max(last_team, last_team_in(files, *site_.folder.teams, site_.folder.path.filename()));
       findings_[disk] = disk >= ranks && borrowed()[disk - ranks].is_lost() ? kLost : kEmpty;
     });
   };

@@ -348,6 +348,49 @@ static const sennit::test::Scenarios kTable{
       on_machines 012 '' teams 9 flush
       for hosts in 02 01; do on_machines $hosts --keep-going teams; has 0 ^restored; has + 'work of 3 teams'; done
     )sh"},
+    {.name = "unreadable_team_is_left_out", .script = R"sh(
+      control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush
+      trial() {
+        logged job 40 -n 2 --keep-going -- setpriv --bounding-set -dac_override,-dac_read_search $python $here/on_disks.py a 00 teams
+        has 0 ^restored; has 2 'work of 3 teams'
+      }
+      control trial
+      chmod 0 a/team-2; trial; chmod 700 a/team-2
+      chmod 300 a; trial
+      rm a/team-2.format-1
+      logged job 40 -n 2 -- setpriv --bounding-set -dac_override,-dac_read_search $python $here/on_disks.py a 00 teams
+      chmod 700 a; has 2 'restored 9'
+    )sh"},
+    {.name = "dangling_link_gives_nothing_saved", .script = R"sh(
+      mkdir disk; ln -s disk link
+      for folder in link link/ link/deep/er; do
+        control job 40 -n 1 -- $python $here/on_disks.py $folder 0 9 flush
+        mv disk away
+        logged job 40 -n 1 -- $python $here/on_disks.py $folder 0; has 0 ^restored; has 1 'leads nowhere'
+        mv away disk
+        logged job 40 -n 1 -- $python $here/on_disks.py $folder 0; has 1 'restored 9'
+      done
+      for name in checkpoint-mesh team-1; do
+        control $sennit checkpoint verify disk
+        ln -s away disk/$name; $sennit checkpoint verify disk; is $? 1; rm disk/$name
+      done
+    )sh"},
+    {.name = "verify_passes_foreign_folder", .script = R"sh(
+      control cc -shared -fPIC -D_GNU_SOURCE $(printf -- '-include %s.h ' fcntl unistd sys/stat) -o owner.so -x c - <<<'
+        int fstat(int file, struct stat* facts) {
+          const int result = fstatat(file, "", facts, AT_EMPTY_PATH);
+          if (!faccessat(file, "given-away", F_OK, 0)) facts->st_uid = 60002;
+          return result;
+        }'
+      control job 40 -n 1 -- $python $here/on_disks.py a 0 9 flush
+      for folder in a/checkpoint a/checkpoint/version-*-1; do
+        control env LD_PRELOAD=$tmp/owner.so $sennit checkpoint verify a
+        touch $folder/given-away
+        logged job 40 -n 1 -- env LD_PRELOAD=$tmp/owner.so $python $here/on_disks.py a 0; control has 1 'another user'
+        logged env LD_PRELOAD=$tmp/owner.so $sennit checkpoint verify a; is $? 1; has 1 'another user'
+        rm $folder/given-away
+      done
+    )sh"},
     {.name = "unformed_team_is_not_restored",
      .open = "The job finishes without the second team's work",
      .script = kOwnDisks + R"sh(
