@@ -33,7 +33,7 @@ A restore can go only by the bytes on the disks that it reaches, and by its own 
 
 Telling them apart takes a record outside the job, or an option by which the user says that a version is expected.
 
-A history that began afresh [is noticed whatever its number](bugs/longer_history_hides_earlier_one.md). A branch from an older version is noticed only while its number is lower.
+A later job with all disks notices [a history that began afresh](bugs/longer_history_hides_earlier_one.md), and [a branch from an older version](bugs/longer_branch_hides_earlier_one.md), whatever its number.
 
 ## Berths
 

@@ -66,11 +66,13 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | The further ranks of a larger job restore nothing |
 | [further_teams_are_not_restored](further_teams_are_not_restored.md) | partly fixed | A job with fewer teams left the others' work out, with no error |
 | [verify_passes_folder_without_a_team](verify_passes_folder_without_a_team.md) | fixed | `verify` passed a copy that lacked a whole team |
-| [longer_history_hides_earlier_one](longer_history_hides_earlier_one.md) | partly fixed | A second history removed the first, once it had reached its number |
+| [longer_history_hides_earlier_one](longer_history_hides_earlier_one.md) | fixed | A second history removed the first, once it had reached its number |
 | [successors_restore_throws_after_filling](successors_restore_throws_after_filling.md) | partly fixed | A successor's restore threw after it had filled the buffers |
 | [replacements_cannot_save](replacements_cannot_save.md) | fixed | A job could not save once all ranks that had read the disk were replaced |
 | [full_disk_loses_last_mark](full_disk_loses_last_mark.md) | fixed | A full disk was left with no mark, so a lost folder gave "nothing saved" |
-| [late_commit_passes_for_second_history](late_commit_passes_for_second_history.md) | open | A late commit can pass for a second history |
+| [late_commit_passes_for_second_history](late_commit_passes_for_second_history.md) | fixed | A late commit could pass for a second history |
+| [longer_branch_hides_earlier_one](longer_branch_hides_earlier_one.md) | fixed | A branch removed the version that it had missed, once it had reached its number |
+| [unseen_folder_counts_as_empty](unseen_folder_counts_as_empty.md) | fixed | A folder that could not be seen counted as empty |
 | [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
 | [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | partly fixed | `verify` passed folders with links, which no job restores |

@@ -8,10 +8,4 @@
 
 **Tests.** The scenario of this name, and `stale_disk_of_earlier_release_is_no_second_history`.
 
-**What remains.** Two branches from one version have the same bits, so only their numbers tell them apart. The expected failure `longer_branch_hides_earlier_one` shows that. The branch that is restored is the one that the last `flush` made durable.
-
-| option for branches | why not |
-|---|---|
-| Take equal numbers for a fork too. | A job that restores and writes a version anew gives it the same number. It also fails one save later. |
-| Remove only what the job itself has restored or written. | Each disk that sits out one job would keep a version for good, and the guide asks for room for only two. |
-| Store the list of a version's ancestors. | It would be exact, but needs format 2 and grows with each job. It was not built. |
+Two branches from one version have the same bits. [Stored ancestors](longer_branch_hides_earlier_one.md) tell those apart.

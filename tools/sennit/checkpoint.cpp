@@ -5,7 +5,7 @@
 #include <set>
 
 #include "command.hpp"
-#include "job/checkpoint/disk/format.hpp"
+#include "job/checkpoint/disk/ancestry.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -23,8 +23,8 @@ struct Stored {
 void add(Stored& stored, FileSystem& files, const Path& folder) {
   const Listing listing(files, folder);
   if (listing.later_format != 0) {
-    throw std::runtime_error(fmt::format("{} has format {}, and this release reads only format {}", folder.string(),
-                                         listing.later_format, kFormat));
+    throw std::runtime_error(fmt::format("{} holds a checkpoint of format {} that this release cannot read",
+                                         folder.string(), listing.later_format));
   }
   stored.folders.push_back(folder);
   stored.has_entries |= !listing.entries.empty();
@@ -60,21 +60,48 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
   return all;
 }
 
+WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
+  WriteId latest;
+  for (const Path& folder : folders) latest = std::max(latest, Listing(files, folder).latest_committed());
+  return latest;
+}
+
+/// `failure` says why no record could be read, unless one was, or all are missing or damaged.
+Ancestry ancestry_in(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::error_code& failure) {
+  for (const Path& folder : folders) {
+    try {
+      if (std::optional<Ancestry> record = Ancestry::read(files, folder, id))
+        return failure.clear(), *std::move(record);
+    } catch (const std::system_error& error) {
+      failure = error.code();
+    }
+  }
+  return Ancestry::unrecorded(id);
+}
+
 void list(FileSystem& files, const Stored& stored) {
-  bool has_latest = false;
+  WriteId latest;
+  Ancestry ancestry;
+  const auto state_of_commit = [&](const WriteId& id) -> const char* {
+    if (latest) return ancestry.leaves_behind(id, latest.job, latest) ? "of another history" : "superseded";
+    std::error_code unreadable;
+    ancestry = ancestry_in(files, stored.folders, latest = id, unreadable);
+    return "latest";
+  };
   for (const auto& [id, is_committed] : stored.is_committed) {
     std::uint64_t count = 0, bytes = 0;
     for (const Path& folder : stored.folders) {
       for (const Kind kind : {Kind::partial, Kind::written, Kind::committed}) {
         const Path version = folder / Entry{id, kind}.name();
         for (const std::string& name : files.list(version)) {
+          if (name == kAncestryFile) continue;
           ++count;
           std::error_code removed;
           if (const std::uintmax_t size = file_size(version / name, removed); !removed) bytes += size;
         }
       }
     }
-    const char* state = !is_committed ? "not committed" : std::exchange(has_latest, true) ? "superseded" : "latest";
+    const char* state = is_committed ? state_of_commit(id) : "not committed";
     fmt::print("  version {}: {}, {} parts, {} files, {} bytes\n", id.version, state, id.parts, count, bytes);
   }
 }
@@ -108,12 +135,6 @@ bool read_version(FileSystem& files, std::span<const Path> folders, const WriteI
         id.version, ranks_in_words(parts));
   }
   return parts.empty();
-}
-
-WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
-  WriteId latest;
-  for (const Path& folder : folders) latest = std::max(latest, Listing(files, folder).latest_committed());
-  return latest;
 }
 
 /// A link on the way to the version's files, or else an empty path.
@@ -170,7 +191,10 @@ bool has_all_teams(FileSystem& files, const std::vector<std::string>& named, con
 bool verify(FileSystem& files, const Stored& stored) {
   while (const WriteId id = latest_in(files, stored.folders)) {
     std::string report;
-    bool is_sound = read_version(files, stored.folders, id, report);
+    std::error_code unreadable;
+    const Ancestry ancestry = ancestry_in(files, stored.folders, id, unreadable);
+    if (unreadable) report += fmt::format("  cannot read {}: {}\n", kAncestryFile, unreadable.message());
+    bool is_sound = read_version(files, stored.folders, id, report) && !unreadable;
     // A running job removes a version once it has committed the next.
     if (!is_sound && latest_in(files, stored.folders) > id) continue;
     for (const Path& folder : stored.folders) {
@@ -181,7 +205,7 @@ bool verify(FileSystem& files, const Stored& stored) {
         report += fmt::format("  no job of this user reads {}: {}\n", folder.string(), cause_of(kForeign));
         is_sound = false;
       }
-      if (const std::uint64_t other = Listing(files, folder).version_forked_from(id)) {
+      if (const std::uint64_t other = ancestry.version_left_behind(Listing(files, folder), id.job, id)) {
         report += fmt::format("  version {} in {}: the later job did not go on from it, so remove one of the two\n",
                               other, folder.string());
         is_sound = false;

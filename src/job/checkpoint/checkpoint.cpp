@@ -232,10 +232,11 @@ struct Checkpoint::State {
 
   BackgroundWriter::Tell teller() {
     if (epoch->seat.rank != 0) return nullptr;
-    return [this, told = std::make_shared<Lenders::Told>()](const Folder& state, const WriteId& id) {
+    return [this, told = std::make_shared<Lenders::Told>()](const Folder& state, const WriteId& id,
+                                                            const Ancestry& ancestry) {
       Ledger::Team& team = store.ledger().team;
       const std::shared_lock lock(team.lending);
-      if (team.lenders != nullptr) team.lenders->tell(request_to_mark(named, state, id), *told);
+      if (team.lenders != nullptr) team.lenders->tell(request_to_mark(named, state, id, ancestry), *told);
     };
   }
 

@@ -1,5 +1,5 @@
-// A question is followed by the named folder, a zero and the path, and for a mark by the team's sign. An answer ends
-// with an `errno`, or 0.
+// A question is followed by the named folder, a zero and the path, and for a mark by the team's sign and its
+// latest ancestors. An answer ends with an `errno`, or 0.
 #include "job/checkpoint/disk/borrowed_disk.hpp"
 
 #include <algorithm>
@@ -15,6 +15,8 @@ using bootstrap::Message;
 using Question = BorrowedDisk::Question;
 
 constexpr std::size_t kMostAnswerBytes = 8 << 20, kMostListingBytes = 256 << 10;
+// They fit beside three paths. The marks of earlier ones stay until a job writes to that disk.
+constexpr std::size_t kMostToldAncestors = 64;
 
 void require(bool holds, std::errc otherwise) {
   if (!holds) throw std::system_error(std::make_error_code(otherwise));
@@ -41,7 +43,7 @@ Message message_of(const Question& question, const Path& named, const Path& path
   return message;
 }
 
-void leave_mark(FileSystem& files, const Path& path, const Path& sign, std::uint64_t replaced_version) {
+void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Ancestry& ancestry) {
   const std::optional<Entry> mark = Entry::parse(path.filename());
   const Path folder = path.parent_path();
   require(mark && mark->kind == Entry::Kind::mark && folder.filename().string().starts_with(folder_name_of("")),
@@ -55,7 +57,7 @@ void leave_mark(FileSystem& files, const Path& path, const Path& sign, std::uint
   files.sync(folder);
   sync_folders_above(files, folder);
   for (const Entry& entry : listing.entries) {
-    if (entry.kind == Entry::Kind::mark && entry.id.version <= replaced_version &&
+    if (entry.kind == Entry::Kind::mark && (entry.id.job == mark.value().id.job || ancestry.covers(entry.id)) &&
         std::ranges::count(listing.entries, entry.id, &Entry::id) == 1)
       files.remove(folder / entry.name());
   }
@@ -64,13 +66,20 @@ void leave_mark(FileSystem& files, const Path& path, const Path& sign, std::uint
 Message look_up(ConstBytes bytes) {
   require(bytes.size() > sizeof(Question), std::errc::protocol_error);
   const auto question = load<Question>(bytes.data());
-  const std::vector<std::string> paths = names_in(bytes.subspan(sizeof question));
   const bool is_mark = question.kind == Question::Kind::mark;
+  bytes = bytes.subspan(sizeof question);
+  Ancestry ancestry;
+  for (std::uint64_t left = is_mark ? question.offset : 0; left != 0; --left) {
+    require(bytes.size() > sizeof(Ancestor), std::errc::protocol_error);
+    ancestry.add(load<Ancestor>(bytes.last(sizeof(Ancestor)).data()));
+    bytes = bytes.first(bytes.size() - sizeof(Ancestor));
+  }
+  const std::vector<std::string> paths = names_in(bytes);
   require(paths.size() == (is_mark ? 3 : 2) && question.size_bytes <= kMostAnswerBytes, std::errc::protocol_error);
   KernelFileSystem files(paths[0]);
   const Path path = paths[1];
   Message answer;
-  if (is_mark) return leave_mark(files, path, paths[2], question.offset), answer;
+  if (is_mark) return leave_mark(files, path, paths[2], ancestry), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
       if (format_in(name) != 0) append_name(answer, name);
@@ -78,7 +87,8 @@ Message look_up(ConstBytes bytes) {
     require(answer.size() <= question.size_bytes, std::errc::value_too_large);
     return answer;
   }
-  require(Entry::parse(path.parent_path().filename()) || team_of_sign(path.filename().string()), std::errc::protocol_error);
+  require(Entry::parse(path.parent_path().filename()) || team_of_sign(path.filename().string()),
+          std::errc::protocol_error);
   const std::unique_ptr<OpenFile> file = files.open(path);
   require(file != nullptr, std::errc::no_such_file_or_directory);
   if (question.kind == Question::Kind::size) {
@@ -108,11 +118,12 @@ Message answer_from_disk(ConstBytes question) {
   return answer;
 }
 
-// A job that was told of a version's loss counts from 1 again.
-Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id) {
-  Message message = message_of({Question::Kind::mark, 0, std::max(id.version, folder.base_version)}, named,
-                               folder.path / Entry{id, Entry::Kind::mark}.name());
+Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id, const Ancestry& ancestry) {
+  const std::size_t count = std::min(ancestry.ancestors.size(), kMostToldAncestors);
+  Message message =
+      message_of({Question::Kind::mark, 0, count}, named, folder.path / Entry{id, Entry::Kind::mark}.name());
   append_name(message, folder.sign());
+  append(message, ancestry.bytes().last(count * sizeof(Ancestor)));
   return message;
 }
 

@@ -49,7 +49,8 @@ inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
 /// What a lender does. It changes only marks and signs, and reveals only names and files that belong to checkpoints.
 bootstrap::Message answer_from_disk(ConstBytes question);
 /// The question that has a lender mark this write, which must be committed.
-bootstrap::Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id);
+bootstrap::Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id,
+                                   const Ancestry& ancestry);
 
 /// The disk of a machine that the job has lost seems empty, and `is_lost`.
 class BorrowedDisk final : public ReadableFiles {
@@ -66,7 +67,7 @@ class BorrowedDisk final : public ReadableFiles {
   struct Question {
     enum class Kind : std::uint64_t { names, size, bytes, mark } kind;
     std::uint64_t size_bytes;  ///< The most that the answer may have.
-    std::uint64_t offset = 0;  ///< For a mark, the highest version whose marks it replaces.
+    std::uint64_t offset = 0;  ///< For a mark, how many of its ancestors end the question.
   };
 
  private:

@@ -2,7 +2,7 @@
 // replacements.
 #pragma once
 
-#include "job/checkpoint/disk/format.hpp"
+#include "job/checkpoint/disk/ancestry.hpp"
 
 namespace sennit::checkpoint {
 
@@ -27,11 +27,12 @@ struct Folder {
   WriteId met;
   /// The `job` and `version` of the write from which this job goes on. Both are 0 if it has found none.
   std::uint64_t base_job = 0, base_version = 0;
-  std::uint64_t interrupted = 0;  ///< `Survey::interrupted`, as of the takeover.
-  std::uint64_t writes = 0;       ///< The job's `WriteId::history`, plus the writes that it has begun.
-  std::uint64_t durable = 0;      ///< The latest version that this job has made durable, or 0.
-  std::vector<Path> own_files;    ///< The files that this rank wrote of that version.
-  bool is_path_synced = false;    ///< Whether this rank has synced the folders above `path`.
+  /// What this job's versions stem from: each that it has met, their ancestors, and the writes that it has cut short.
+  Ancestry ancestry;
+  std::uint64_t writes = 0;     ///< The job's `WriteId::history`, plus the writes that it has begun.
+  std::uint64_t durable = 0;    ///< The latest version that this job has made durable, or 0.
+  std::vector<Path> own_files;  ///< The files that this rank wrote of that version.
+  bool is_path_synced = false;  ///< Whether this rank has synced the folders above `path`.
 };
 
 }  // namespace sennit::checkpoint

@@ -101,16 +101,6 @@ std::uint64_t Listing::latest_job() const {
   return latest;
 }
 
-std::uint64_t Listing::version_forked_from(const WriteId& write) const {
-  std::uint64_t highest = 0;
-  for (const Entry& entry : entries) {
-    const bool is_unrelated = write.history() != 0 && entry.id.history() != write.history();
-    if (entry.commits() && entry.id.job < write.job && (is_unrelated || entry.id.version > write.version))
-      highest = std::max(highest, entry.id.version);
-  }
-  return highest;
-}
-
 std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{}", team); }
 
 std::optional<std::uint64_t> team_of_folder(std::string_view name) {
@@ -151,12 +141,11 @@ void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstByt
   files.write(file, copy, bytes_of(trailer));
 }
 
-StoredPart::StoredPart(ReadableFiles& files, const Path& folder, const WriteId& id, Part part) : id_(id), part_(part) {
+StoredFile::StoredFile(ReadableFiles& files, const Path& folder, const WriteId& id, const std::string& name) {
   // This is the order in which a folder is renamed, so no file slips past.
   for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) {
     try {
-      if (auto file = files.open(folder / Entry{id, kind}.name() / file_name_of(part)))
-        files_.push_back(std::move(file));
+      if (auto file = files.open(folder / Entry{id, kind}.name() / name)) files_.push_back(std::move(file));
     } catch (const std::system_error& error) {
       failure_to_open_ = error.code();
     }
@@ -164,15 +153,21 @@ StoredPart::StoredPart(ReadableFiles& files, const Path& folder, const WriteId& 
 }
 
 std::optional<Copy> StoredPart::read() const {
+  std::optional<Copy> copy;
+  file_.read([&](OpenFile& file) { return (copy = copy_in(file, id_, part_)).has_value(); });
+  return copy;
+}
+
+void StoredFile::read(const std::function<bool(OpenFile&)>& take) const {
   std::error_code failure = failure_to_open_;
   for (const std::unique_ptr<OpenFile>& file : files_) {
     try {
-      if (std::optional<Copy> copy = copy_in(*file, id_, part_)) return copy;
+      if (take(*file)) return;
     } catch (const std::system_error& error) {
       failure = error.code();
     }
   }
-  if (!failure && files_.empty()) return std::nullopt;
+  if (!failure && files_.empty()) return;
   throw std::system_error(failure ? failure : std::make_error_code(std::errc::bad_message));
 }
 

@@ -7,6 +7,7 @@
 
 namespace sennit::checkpoint {
 
+/// The number in the names of entries. Formats 2 and 3 have kept it, since they only add what a reader may ignore.
 inline constexpr std::uint64_t kFormat = 1;
 /// The highest number of a job in a folder. Adding to it does not overflow.
 inline constexpr std::uint64_t kMostJob = UINT64_MAX - (std::uint64_t{1} << 33);
@@ -58,9 +59,6 @@ struct Listing {
   void add(const Listing& other);
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
-  /// The highest version here of an earlier job from which the write cannot stem, or 0. That is one of another history,
-  /// or one with a higher number, since numbers only grow from job to job.
-  std::uint64_t version_forked_from(const WriteId& write) const;
 
   std::vector<Entry> entries;
   std::uint64_t later_format = 0;  ///< The highest format of any entry that a later release has made, or 0.
@@ -82,20 +80,33 @@ void leave_sign(FileSystem& files, const Path& sign);
 /// Fills the part's empty file in the `partial` folder, and syncs it.
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);
 
-/// A part on one disk. Its files are opened at once, so it can be read even after a running job has removed them.
+/// A file of a version on one disk, under each name that the version's folder has there. All are opened at once, so it
+/// can be read even after a running job has removed them.
+class StoredFile {
+ public:
+  StoredFile(ReadableFiles& files, const Path& folder, const WriteId& id, const std::string& name);
+
+  /// Gives each to `take`, until that finds one intact. It does nothing if the disk has none. Throws
+  /// `std::system_error` if none can be read, with `bad_message` only if each is shown to be damaged.
+  void read(const std::function<bool(OpenFile&)>& take) const;
+
+ private:
+  std::vector<std::unique_ptr<OpenFile>> files_;
+  std::error_code failure_to_open_;
+};
+
 class StoredPart {
  public:
-  StoredPart(ReadableFiles& files, const Path& folder, const WriteId& id, Part part);
+  StoredPart(ReadableFiles& files, const Path& folder, const WriteId& id, Part part)
+      : id_(id), part_(part), file_(files, folder, id, file_name_of(part)) {}
 
-  /// Returns nothing if the disk has no file of it. Throws `std::system_error` if none can be read, with `bad_message`
-  /// only if each is shown to be torn, corrupt or of another write.
+  /// As `StoredFile::read`. A file is damaged if it is torn, corrupt or of another write.
   std::optional<Copy> read() const;
 
  private:
   WriteId id_;
   Part part_;
-  std::vector<std::unique_ptr<OpenFile>> files_;
-  std::error_code failure_to_open_;
+  StoredFile file_;
 };
 
 /// Calls `use` with each of these parts in each folder. All are opened first, as far as the descriptors allow.

@@ -12,9 +12,11 @@ void Mending::begin() {
   if (refusal_ || id.version > version_.number) return;
   is_gone_ = id.version != version_.number || id.parts != version_.parts || !before_.is_replaceable();
   if (is_gone_) return;
-  attempt([this] {
+  attempt([&] {
+    if (before_.has_record() && !version_.copies.empty() && !Ancestry::read(site_.files, site_.folder.path, id))
+      add_file(kAncestryFile, [&](const Path& file) { before_.ancestry().write(site_.files, file, id); });
     for (const auto& [part, copy] : version_.copies) {
-      if (!has_intact_file(part)) add_file(part, copy.bytes());
+      if (!has_intact_file(part)) add_part(part, copy.bytes());
     }
     // The commit may have been interrupted, or this disk be new.
     if (!version_.copies.empty() && Listing(site_.files, site_.folder.path).latest_committed() < before_.latest())
@@ -22,7 +24,7 @@ void Mending::begin() {
   });
   after_largest(failure_, [this] {
     if (failure_ != 0) return after_all_of(after_, [this] { conclude(); });
-    if (site_.tell_lenders) site_.tell_lenders(site_.folder, before_.latest());
+    if (site_.tell_lenders) site_.tell_lenders(site_.folder, before_.latest(), before_.ancestry());
   });
 }
 
@@ -33,17 +35,22 @@ bool Mending::has_intact_file(Part part) const try {
   return false;
 }
 
-void Mending::add_file(Part part, ConstBytes copy) const {
+void Mending::add_part(Part part, ConstBytes copy) const {
   const WriteId& id = before_.latest();
   if (!is_intact(copy, id.version, part)) throw std::system_error(std::make_error_code(std::errc::bad_message));
+  add_file(file_name_of(part), [&](const Path& file) { write_part(site_.files, file, id, copy); });
+}
+
+void Mending::add_file(const std::string& name, const std::function<void(const Path&)>& fill) const {
+  const WriteId& id = before_.latest();
   FileSystem& files = site_.files;
   // The keeper of a `written` folder may be about to rename it.
   const Path folder = path_of({id, files.list(path_of({id, Kind::written})).empty() ? Kind::committed : Kind::written});
-  const Path file = folder / file_name_of(part), unfinished = fmt::format("{}.{:016x}", file.string(), token_);
+  const Path file = folder / name, unfinished = fmt::format("{}.{:016x}", file.string(), token_);
   make_folders(folder);
   files.make_file(unfinished);
   try {
-    write_part(files, unfinished, id, copy);
+    fill(unfinished);
     files.rename(unfinished, file);
   } catch (const std::system_error&) {
     files.remove(unfinished);

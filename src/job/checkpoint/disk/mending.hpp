@@ -22,7 +22,9 @@ class Mending final : public DiskSteps {
  private:
   void begin();
   bool has_intact_file(Part part) const;
-  void add_file(Part part, ConstBytes copy) const;
+  void add_part(Part part, ConstBytes copy) const;
+  /// `fill` gets an empty file, which then takes this name in the version's folder.
+  void add_file(const std::string& name, const std::function<void(const Path&)>& fill) const;
   void mark() const;
   void conclude();
 

@@ -2,13 +2,48 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "job/checkpoint/crc64.hpp"
+
 namespace sennit::checkpoint {
 namespace {
 
-constexpr std::array kRecalled{&Folder::job,    &Folder::latest_job, &Folder::base_job,   &Folder::base_version,
-                               &Folder::writes, &Folder::durable,    &Folder::interrupted};
+constexpr std::array kRecalled{&Folder::job,          &Folder::latest_job, &Folder::base_job,
+                               &Folder::base_version, &Folder::writes,     &Folder::durable};
+constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
 }  // namespace
+
+// They agree on one field after the other. Only ranks whose own has matched so far put a value forward.
+void DiskSteps::after_greatest(const WriteId& own, WriteId& greatest, Step next, std::size_t field) {
+  if (field == 0) greatest = {};
+  if (field == kFields.size() || (field != 0 && !greatest)) {
+    require_of_peers(greatest >= own && (!greatest || greatest.is_possible()));
+    return next();
+  }
+  const auto matches = [&](auto member) { return own.*member == greatest.*member; };
+  if (std::ranges::all_of(std::span(kFields).first(field), matches)) greatest.*kFields[field] = own.*kFields[field];
+  after_largest(greatest.*kFields[field], [this, own, &greatest, next = std::move(next), field] {
+    after_greatest(own, greatest, next, field + 1);
+  });
+}
+
+DiskSteps::Bid DiskSteps::bid_for(const Ancestry& ancestry, bool is_preferred) const {
+  const std::uint64_t hash = extend_checksum(0, ancestry.bytes());
+  return {std::uint64_t{is_preferred} << 63 | ancestry.ancestors.size() << 32 | site_.seat.rank, hash, ~hash};
+}
+
+void DiskSteps::after_sharing(Ancestry& ancestry, const Bid& won, Step next) {
+  if (won.hash == ~won.inverted_hash) return next();
+  const std::size_t count = won.key >> 32 & INT32_MAX;
+  require_of_peers(count <= kMostAncestors);
+  if ((won.key & UINT32_MAX) != site_.seat.rank) ancestry.ancestors.clear();
+  ancestry.ancestors.resize(count);
+  const Values words(ancestry.ancestors.data(), ancestry.bytes().size() / sizeof(std::uint64_t),
+                     element_type_of<std::uint64_t>());
+  after({Collective::Kind::all_reduce, words, words, ReduceOp::max}, std::move(next));
+}
 
 void DiskSteps::recall(Step next) {
   static_assert(std::tuple_size_v<decltype(recalled_.fields)> == kRecalled.size());
@@ -16,12 +51,17 @@ void DiskSteps::recall(Step next) {
     recalled_.fields[field] = site_.folder.*kRecalled[field];
   recalled_.met = site_.folder.met;
   recalled_.met_hash = recalled_.met ? recalled_.met.hash() : 0;
-  after_largest(recalled_, [this, next = std::move(next)] {
+  recalled_ancestry_ = site_.folder.ancestry;
+  recalled_.ancestry = bid_for(recalled_ancestry_, site_.folder.job != 0);
+  // The folder takes in all of it or nothing, since a collective may fail.
+  const Step take_in = [this, next = std::move(next)] {
+    site_.folder.ancestry = std::move(recalled_ancestry_);
     for (std::size_t field = 0; field < kRecalled.size(); ++field)
       site_.folder.*kRecalled[field] = recalled_.fields[field];
     if (recalled_.met.hash() == recalled_.met_hash) site_.folder.met = recalled_.met;
     next();
-  });
+  };
+  after_largest(recalled_, [this, take_in] { after_sharing(recalled_ancestry_, recalled_.ancestry, take_in); });
 }
 
 // The shares are spread over the team's machines, since a rank keeps in memory all that it reads.

@@ -22,8 +22,8 @@ struct Site {
   std::function<Loans&()> borrow{};
   /// It is set with `borrow`, and has the next call of that wait for the machines that the job lacks.
   std::function<void()> await_absent{};
-  /// If set, it has the lenders mark a committed write.
-  std::function<void(const Folder&, const WriteId&)> tell_lenders{};
+  /// If set, it has the lenders mark a committed write, which has this ancestry.
+  std::function<void(const Folder&, const WriteId&, const Ancestry&)> tell_lenders{};
 };
 
 class DiskSteps {
@@ -62,6 +62,17 @@ class DiskSteps {
     next_ = [this, &inner, next = std::move(next)] { after_all_of(inner, next); };
   }
 
+  /// Makes `greatest` the greatest of the ranks' `own`.
+  void after_greatest(const WriteId& own, WriteId& greatest, Step next, std::size_t field = 0);
+
+  /// What a rank puts into a vote for its ancestry. The longest wins, among the preferred if there are any.
+  struct Bid {
+    std::uint64_t key = 0, hash = 0, inverted_hash = 0;
+  };
+  Bid bid_for(const Ancestry& ancestry, bool is_preferred) const;
+  /// Gives every rank the ancestry that has won the vote. It sends nothing if all have the same.
+  void after_sharing(Ancestry& ancestry, const Bid& won, Step next);
+
   /// Brings every rank's `Folder` up to date. It touches no disk.
   void recall(Step next);
 
@@ -92,10 +103,12 @@ class DiskSteps {
   Step next_;
   std::uint64_t disk_ = site_.seat.rank;  ///< The number of the disk that is in use.
   struct {
-    std::array<std::uint64_t, 7> fields{};
+    std::array<std::uint64_t, 6> fields{};
+    Bid ancestry;
     WriteId met;
     std::uint64_t met_hash = 0;  ///< It shows whether the largest fields of `met` are those of one write.
   } recalled_;
+  Ancestry recalled_ancestry_;
 };
 
 }  // namespace sennit::checkpoint

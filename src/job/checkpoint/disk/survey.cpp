@@ -3,12 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 
 namespace sennit::checkpoint {
 namespace {
-
-constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
 /// A job needs no right to list the user's folder. Without that, it asks for the further teams' signs by name.
 std::vector<std::string> names_beside(ReadableFiles& files, const Folder::Teams& teams) try {
@@ -59,45 +56,49 @@ void Survey::list() {
   };
   add(site_.files, site_.seat.rank);
   for_each_borrowed(add);
-  own_latest_ = listing_.latest_committed();
   first_vote_ = {failure_,
                  listing_.later_format,
                  std::max(listing_.latest_job(), site_.folder.latest_job),
                  site_.borrow ? site_.borrow().absent : 0,
                  std::ranges::count(findings_, kLost) != 0,
                  last_team};
-  after_largest(first_vote_, [this] { agree_from(0); });
+  after_largest(first_vote_, [this] {
+    require_of_peers(latest_job() <= kMostJob);
+    after_greatest(listing_.latest_committed(), latest_, [this] { latest_ ? read_record() : judge(); });
+  });
 }
 
-void Survey::agree_from(std::size_t field) {
-  const auto matches = [this](auto member) { return own_latest_.*member == latest_.*member; };
-  if (field == kFields.size() || (field != 0 && !latest_)) {
-    require_of_peers(latest_ >= own_latest_ && (!latest_ || latest_.is_possible()) && latest_job() <= kMostJob);
-    return judge();
+void Survey::read_record() {
+  std::optional<Ancestry> record;
+  const auto read = [&](ReadableFiles& files, std::size_t disk) {
+    if (!record && latest_on_.contains(disk))
+      attempt([&] { record = Ancestry::read(files, site_.folder.path, latest_); });
+  };
+  failure_ = 0;
+  if (std::ranges::count(listing_.entries, latest_, &Entry::id) != 0) {
+    read(site_.files, site_.seat.rank);
+    for_each_borrowed(read);
   }
-  if (std::ranges::all_of(std::span(kFields).first(field), matches))
-    latest_.*kFields[field] = own_latest_.*kFields[field];
-  after_largest(latest_.*kFields[field], [this, field] { agree_from(field + 1); });
+  ancestry_ = record.value_or(Ancestry());
+  record_vote_ = {record.has_value(), std::exchange(failure_, 0), bid_for(ancestry_, record.has_value())};
+  after_largest(record_vote_, [this] {
+    if (!has_record()) ancestry_ = Ancestry::unrecorded(latest_);
+    after_sharing(ancestry_, record_vote_.bid, [this] { judge(); });
+  });
 }
 
 void Survey::judge() {
   last_vote_.is_replaceable = latest_ <= site_.folder.met || latest_.job == site_.folder.job;
-  last_vote_.forked_version = listing_.version_forked_from(latest_);
-  WriteId last = latest_;
-  for (const Entry& entry : listing_.entries) {
-    if (entry.kind == Entry::Kind::written) last = std::max(last, entry.id);
-  }
-  if (last != latest_) last_vote_.interrupted = last.hash();
-  last_vote_.history = last.history();
+  last_vote_.forked_version = ancestry_.version_left_behind(listing_, latest_.job, latest_);
   after_largest(last_vote_, [this] {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
-    if (first_vote_.failure != 0 || lacks_machines()) compare_disks();
+    if (first_vote_.failure != 0 || lacks_record() || lacks_machines()) compare_disks();
   });
 }
 
 void Survey::compare_disks() {
-  failure_ = first_vote_.failure;
+  failure_ = lacks_record() ? record_vote_.failure : first_vote_.failure;
   for (const auto& [disk, id] : latest_on_) {
     if (id) findings_[disk] = id.job == latest_.job && id.epoch == latest_.epoch ? kCurrent : kStale;
   }
@@ -151,10 +152,10 @@ std::optional<Error> Survey::conflict() const {
 
 std::optional<Error> Survey::obstacle() const {
   if (first_vote_.later_format != 0) {
-    return Error(Errc::unsupported,
-                 fmt::format("{} holds a checkpoint of format {}, and this release of Sennit reads only format {}: use "
-                             "a later release",
-                             site_.folder.path.string(), first_vote_.later_format, kFormat));
+    return Error(
+        Errc::unsupported,
+        fmt::format("{} holds a checkpoint of format {} that this release of Sennit cannot read: use a later release",
+                    site_.folder.path.string(), first_vote_.later_format));
   }
   if (failure_ != 0) return Error(Errc::system, failure_to("read the checkpoint's folder"));
   return std::nullopt;

@@ -42,7 +42,27 @@ void Takeover::claim() {
     make_folders(site_.folder.path);
     site_.files.make_file(path_of({{number_}, Entry::Kind::claim}));
   });
-  after_largest(failure_, [this] { after_all_of(after_, [this] { conclude(); }); });
+  after_largest(failure_, [this] {
+    after_all_of(after_, [this] {
+      ancestry_ = site_.folder.ancestry;
+      find_interrupted();
+    });
+  });
+}
+
+void Takeover::find_interrupted() {
+  WriteId own;
+  for (const Entry& entry : after_.listing().entries) {
+    const bool is_uncommitted = entry.kind == Entry::Kind::written || entry.kind == Entry::Kind::discarded;
+    if (is_uncommitted && (!interrupted_ || entry.id < interrupted_) && !ancestry_.covers(entry.id))
+      own = std::max(own, entry.id);
+  }
+  after_greatest(own, interrupted_, [this, last = interrupted_] {
+    if (!interrupted_) return conclude();
+    require_of_peers(!last || interrupted_ < last);
+    ancestry_.add(Ancestor{interrupted_, Ancestor::Kind::interrupted});
+    find_interrupted();
+  });
 }
 
 void Takeover::conclude() {
@@ -55,10 +75,10 @@ void Takeover::conclude() {
   if (refusal_) return attempt([this] { site_.files.remove(path_of({{number_}, Entry::Kind::claim})); });
   site_.folder.job = number_;
   if (site_.folder.base_version == 0) {
-    const bool is_first = !after_.latest() && after_.interrupted() == 0;
-    site_.folder.writes = is_first ? std::max(mix(number_) & ~kAttemptMask, kAttemptMask + 1) : after_.history();
+    site_.folder.writes =
+        after_.latest() ? after_.latest().history() : std::max(mix(number_) & ~kAttemptMask, kAttemptMask + 1);
   }
-  site_.folder.interrupted = after_.interrupted();
+  site_.folder.ancestry = std::move(ancestry_);
   site_.folder.base_job = after_.latest().job;
   site_.folder.base_version = after_.latest().version;
 }

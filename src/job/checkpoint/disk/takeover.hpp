@@ -27,6 +27,8 @@ class Takeover final : public DiskSteps {
   void choose_number(std::uint64_t known_job);
   void note_number();
   void claim();
+  /// Agrees on each write that the ancestry must name, since its keeper may still commit it, or has done so elsewhere.
+  void find_interrupted();
   void conclude();
   void refuse_for_rival();
   /// Returns whether it has refused the takeover.
@@ -35,6 +37,8 @@ class Takeover final : public DiskSteps {
   const Store& store_;
   OpeningOnly opening_;
   Survey before_{site_}, after_{site_};
+  Ancestry ancestry_;
+  WriteId interrupted_;
   std::uint64_t number_;
   bool yields_ = false, spares_memory_ = false;
 };

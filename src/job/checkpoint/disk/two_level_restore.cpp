@@ -34,6 +34,8 @@ void TwoLevelRestore::try_memory() {
 
 void TwoLevelRestore::try_disk() {
   const Folder& folder = site_.folder;
+  if (survey_->latest() > sought_ || (survey_->latest() == sought_ && survey_->has_record()))
+    ancestry_ = survey_->ancestry();
   const WriteId& latest = sought_ = std::max(sought_, survey_->latest());
   if (const std::optional<Error> obstacle = survey_->obstacle()) {
     if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
@@ -76,6 +78,15 @@ void TwoLevelRestore::ask_absent(std::string_view finding) {
                                sought_.version, store_.title(), site_.folder.path.string(), finding));
 }
 
+void TwoLevelRestore::meet() {
+  Folder& folder = site_.folder;
+  if (sought_.job != folder.job) {
+    folder.ancestry.add(ancestry_);
+    folder.ancestry.add(Ancestor{sought_});
+  }
+  folder.met = std::max(folder.met, sought_);
+}
+
 void TwoLevelRestore::after_load() {
   if (load_->refusal()) {
     // A job that is still running removes a version once it has committed the next.
@@ -84,10 +95,10 @@ void TwoLevelRestore::after_load() {
       const bool is_unseen = !was_met && survey_->lacks_machines() && load_->refusal()->code() == Errc::data_lost;
       if (is_unseen && !(has_waited_ && load_->has_met_damage())) return ask_absent("is not whole");
       refusal_ = survey_->obstacle() ? survey_->obstacle() : load_->refusal();
-      if (refusal_->code() == Errc::data_lost) site_.folder.met = std::max(site_.folder.met, load_->id());
+      if (refusal_->code() == Errc::data_lost) meet();
     });
   }
-  site_.folder.met = std::max(site_.folder.met, load_->id());
+  meet();
   if (site_.folder.job == 0) {
     site_.folder.base_version = load_->id().version;
     site_.folder.writes = load_->id().history();

@@ -25,6 +25,8 @@ class TwoLevelRestore final : public DiskSteps {
   void try_memory();
   void try_disk();
   void after_load();
+  /// Lets the job replace the version that it has sought.
+  void meet();
   void refuse_for_loss(std::string_view cause);
   /// The first time, it waits for the machines that the job lacks, and tries the disks again. Then it refuses.
   void ask_absent(std::string_view finding);
@@ -34,7 +36,8 @@ class TwoLevelRestore final : public DiskSteps {
   Restore from_memory_, from_disk_;
   std::optional<Survey> survey_;
   std::optional<Load> load_;
-  WriteId sought_;  ///< The latest that any survey has found. A disk that goes does not take that back.
+  WriteId sought_;     ///< The latest that any survey has found. A disk that goes does not take that back.
+  Ancestry ancestry_;  ///< That of `sought_`.
   Restored restored_;
   bool needs_disk_ = false, has_waited_ = false;
   std::vector<std::string> warnings_;

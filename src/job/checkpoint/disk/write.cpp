@@ -45,28 +45,17 @@ void Write::refuse() {
   if (is_full) after_all_of(clearing_.emplace(site_, id_), [] {});
 }
 
-std::uint64_t Write::overlooked_version() const {
+std::uint64_t Write::overlooked_version(const Listing& listing) const {
   const Folder& folder = site_.folder;
-  Listing listing(site_.files, folder.path);
-  std::erase_if(listing.entries, [&](const Entry& entry) { return entry.id.hash() == folder.interrupted; });
-  // The job before this one may still have committed, but no other.
-  const WriteId base{.job = folder.base_job != 0 ? folder.base_job : folder.job,
-                     .write = folder.writes,
-                     .version = folder.base_version};
-  if (const std::uint64_t forked = listing.version_forked_from(base)) return forked;
-  // This job's mark does not show that it has looked at the disk, which may have been that of a late spare.
-  std::erase_if(listing.entries,
-                [&](const Entry& entry) { return entry.kind == Kind::mark && entry.id.job == folder.job; });
-  if (listing.latest_job() >= folder.job) return 0;
-  const WriteId latest = listing.latest_committed();
-  return latest.job > folder.base_job || latest.version > folder.base_version ? latest.version : 0;
+  const WriteId base{.job = folder.base_job, .write = folder.writes, .version = folder.base_version};
+  return folder.ancestry.version_left_behind(listing, folder.job, base);
 }
 
 void Write::begin() {
   Folder& folder = site_.folder;
   id_ = {folder.job, site_.seat.epoch, ++folder.writes, version_.number, version_.parts};
   const auto work = [&] {
-    vote_.overlooked = overlooked_version();
+    vote_.overlooked = overlooked_version(Listing(site_.files, folder.path));
     if (vote_.overlooked != 0) return;
     make_folders(folder.path);
     try {
@@ -110,6 +99,8 @@ void Write::write_copy(Part part) {
 void Write::seal() {
   const auto work = [this] {
     if (!is_keeper_) return;
+    site_.files.make_file(path_as(Kind::partial) / kAncestryFile);
+    site_.folder.ancestry.write(site_.files, path_as(Kind::partial) / kAncestryFile, id_);
     site_.files.sync(path_as(Kind::partial));
     site_.files.rename(path_as(Kind::partial), path_as(Kind::written));
     site_.files.sync(site_.folder.path);
@@ -131,7 +122,7 @@ void Write::commit() {
 
 // A survivor may have voted before a written-off keeper committed, and have gone back to an older version since.
 void Write::announce() {
-  if (site_.tell_lenders) site_.tell_lenders(site_.folder, id_);
+  if (site_.tell_lenders) site_.tell_lenders(site_.folder, id_, site_.folder.ancestry);
   after({Collective::Kind::barrier}, [this] {
     is_durable_ = true;
     site_.folder.durable = id_.version;
@@ -153,7 +144,7 @@ void Write::tidy() {
   Listing listing;
   attempt([&] { listing = Listing(site_.files, site_.folder.path); });
   const WriteId latest = listing.latest_committed();
-  if (listing.latest_job() > id_.job) return;
+  if (listing.latest_job() > id_.job || overlooked_version(listing) != 0) return;
   // The disk keeps some mark at all times, or the loss of one folder would look like a new start.
   const bool is_latest_marked = std::ranges::any_of(
       listing.entries, [&](const Entry& entry) { return entry.id == latest && entry.kind == Kind::mark; });

@@ -5,7 +5,7 @@
 //   1. Each rank makes the file of its own part. Keepers remove what interrupted writes have left. A disk with a
 //      version that the job has overlooked, such as that of a spare, is left as it is, and fails the write.
 //   2. Each writes and syncs its own part, and then any other that its disk lacks.
-//   3. Keepers sync the folder, and rename it `written`. Until then, a later write may remove it.
+//   3. Keepers add the ancestry, sync the folder, and rename it `written`. Until then, a later write may remove it.
 //   4. Keepers commit, by another rename and a mark. Once the lenders and every rank know that, the version is durable.
 //   5. Each rank removes its files of the version before, and keepers remove the rest.
 //
@@ -39,8 +39,8 @@ class Write final : public DiskSteps {
   /// Does `work`, and takes the `next` step unless it has failed on any rank.
   void then(const std::function<void()>& work, void (Write::*next)());
   void refuse();
-  /// The number of a version on this disk that the job did not see at its start, and began behind. Otherwise 0.
-  std::uint64_t overlooked_version() const;
+  /// The number of an earlier job's version there from which this job does not stem. Otherwise 0.
+  std::uint64_t overlooked_version(const Listing& listing) const;
   void write_copy(Part part);
   /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes.
   void tidy();

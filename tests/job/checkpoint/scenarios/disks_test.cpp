@@ -72,9 +72,17 @@ static const sennit::test::Scenarios kTable{
       logged must job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow 2 flush
       must $sennit checkpoint verify m1
     )sh"},
-    {.name = "late_commit_passes_for_second_history",
-     .open = "The next job is refused",
-     .script = "logged sennit sim power-cuts --seed 731002621"},
+    // Version 3 is only written when the next job takes over, and its keeper commits it after that job's last write.
+    {.name = "late_commit_passes_for_second_history", .script = R"sh(
+      must logged sennit sim power-cuts --seed 731002621
+      control job 40 -n 1 -- $python $here/on_disks.py a 0 7 flush; cp -r a late
+      control job 40 -n 1 -- $python $here/on_disks.py late 0 8 9 flush
+      id=$(cd late; echo */version-*-1); cp -r late/$id a/$id.written
+      control job 40 -n 1 -- $python $here/on_disks.py a 0 1 flush
+      cp -r late/$id late/$id.durable a/checkpoint
+      must $sennit checkpoint verify a
+      logged must job 40 -n 1 -- $python $here/on_disks.py a 0 2 flush; has 1 'restored 1'
+    )sh"},
     {.name = "own_folder_counts_as_foreign", .script = R"sh(
       control cc -shared -fPIC -D_GNU_SOURCE $(printf -- '-include %s.h ' fcntl stdio string unistd sys/stat) -o squash.so -x c - <<<'
         int fstat(int file, struct stat* facts) {
@@ -104,11 +112,17 @@ static const sennit::test::Scenarios kTable{
       has 2 'restored 9 in team 0'
     )sh"},
     {.name = "sample_with_signs_and_histories_is_restored", .script = R"sh(
-      cp -r $here/../samples/format-1-signs a
+      cp -r $here/../samples/format-2 a
       logged job 40 -n 1 -- $python $here/on_disks.py a 0 teams; has 1 'work of 2 teams'
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9 in team [01]'
       cp -r a/team-1/checkpoint a
       logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'two histories'
+    )sh"},
+    // Disks 1 and 2 have each gone on from the version on disk 0.
+    {.name = "sample_with_ancestors_is_restored", .script = R"sh(
+      cp -r $here/../samples/format-3 a
+      logged job 40 -n 2 -- $python $here/on_disks.py a/@ 12; has 0 ^restored; has + 'two histories'
+      logged must job 40 -n 2 -- $python $here/on_disks.py a/@ 02 10 flush; has 1 'restored 9'
     )sh"},
     {.name = "stale_disk_of_earlier_release_is_no_second_history", .script = R"sh(
       cp -r $here/../samples/format-1-own-disks a
@@ -278,7 +292,7 @@ static const sennit::test::Scenarios kTable{
       rm -r m1
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; has 1 'restored 9'
     )sh"},
-    {.name = "longer_branch_hides_earlier_one", .open = "The earlier branch is removed with no error", .script = R"sh(
+    {.name = "longer_branch_hides_earlier_one", .script = R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
@@ -286,6 +300,41 @@ static const sennit::test::Scenarios kTable{
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 2 flush
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 3 flush
       must test -s m0/checkpoint/version-3.*/part-0
+      has + 'two histories'
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 4 5 flush
+      logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 10 grow 6 flush
+      has + 'did not see at its start holds version 3'
+      must test -s m0/checkpoint/version-3.*/part-0
+      $sennit checkpoint verify m0 m1; is $? 1
+      logged $sennit checkpoint list m0 m1; has 1 'version 3: of another history'
+      rm -r m1
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; has 1 'restored 9'
+    )sh"},
+    // Disk 2 is merely stale, and disk 3 has a branch. Only an added rank, and then a mended disk, keep the ancestry.
+    {.name = "ancestry_outlives_ranks_and_disks", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 02 7 flush; cp -r m2 m3
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 3 8 flush
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 0 1 flush
+      control job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow 2 flush; rm -r m0
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 41 flush; rm -r m1
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 34 3 flush; has + 'two histories'
+      record=$(echo m4/*/version-*-1)/ancestors.format-3; mv $record kept; ln -s nowhere $record
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 34 3 flush; has 0 ^restored; has + 'cannot read'
+      must test -s m3/checkpoint/version-2.*/part-0
+      rm $record; head -c 48 kept >$record
+      logged must job 40 -n 2 -- $python $here/on_disks.py m@ 24; has 2 'restored 2'
+      mv kept $record
+      logged must job 40 -n 2 -- $python $here/on_disks.py m@ 24 3 flush; has 2 'restored 2'
+      is "$(ls m2/checkpoint | grep -c '^version-1\.')" 0
+    )sh"},
+    // Host 0 has only the mark of the first history, and comes too late for the restore of the second.
+    {.name = "mark_replaces_other_historys_mark", .seconds = 15, .script = kOwnDisks + R"sh(
+      on_machines 2 '' 9 flush
+      mark=$(cd disk2; echo a/*/*.durable); mkdir -p disk0/a/checkpoint; cp disk2/$mark disk0/$mark
+      on_machines 10 '--start-with 1' 1 flush after_restore await_spare await_later_mark; control has 1 'restored nothing'
+      control test "$(ls disk0/a/checkpoint | grep -c -v '^version-1\.')" = 1
+      must test -e disk0/$mark
+      on_machines 01 ''; has + 'two histories'
     )sh"},
     {.name = "verify_passes_folder_without_a_team", .script = R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush

@@ -16,6 +16,8 @@ folder, disks, *words = sys.argv[1:]
 start_together()
 if "late" in words and os.environ["SENNIT_JOB_RANK"] == "1":
     time.sleep(8)
+while "after_restore" in words and os.environ["SENNIT_JOB_RANK"] == "1" and not os.path.exists("restored"):
+    time.sleep(0.05)
 job = sennit.join(survive=True, team_size=int("teams" in words))
 checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", disks[int(os.environ["SENNIT_JOB_RANK"])]))
 
@@ -57,6 +59,12 @@ for word in words:
         while len(glob.glob("disk0/a/*/*.durable")) < 2 and checkpoint.save(step=12) < 200:
             checkpoint.flush()
             time.sleep(0.05)
+    elif word == "after_restore":
+        os.mkdir("restored")
+    elif word == "await_later_mark":
+        while all("version-1." in mark for mark in glob.glob("disk0/a/*/*.durable")):
+            checkpoint.save(step=12)
+            checkpoint.flush()
     elif word == "grow" and job.epoch == 0:
         while not job.should_resize():
             time.sleep(0.05)
