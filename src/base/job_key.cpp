@@ -8,6 +8,8 @@
 #include <cstdlib>
 
 #include "base/file_descriptor.hpp"
+#include "base/log.hpp"
+#include "base/mpirun_key.hpp"
 #include "base/typed_text.hpp"
 #include "sennit/status.hpp"
 
@@ -15,12 +17,6 @@ namespace sennit {
 namespace {
 
 constexpr std::size_t kMaxKeyBytes = 4096;
-
-std::string hexadecimal(const Digest& digest) {
-  std::string text;
-  for (const std::byte byte : digest) text += fmt::format("{:02x}", static_cast<unsigned>(byte));
-  return text;
-}
 
 // Written in full under another name and then linked into place, so that nobody ever reads half a key.
 void make_key_file(const std::filesystem::path& path) {
@@ -69,6 +65,16 @@ const char* key_from_mpirun() {
   return secure_getenv("OMPI_MCA_orte_precondition_transports");
 }
 
+Secret offered_key(std::string_view offer, std::string_view nonce, const Settings& settings) {
+  std::optional<Secret> own;
+  try {
+    if (access(key_file_path().c_str(), F_OK) == 0) own = key_file_mixed_with(nonce);
+  } catch (const Error& error) {
+    Log(settings).write(LogLevel::info, "asking for the job's key, since {}", error.what());
+  }
+  return own && is_offered_key(offer, *own) ? *own : request_offered_key(offer, nonce, settings);
+}
+
 }  // namespace
 
 Secret job_key(const Settings& settings) {
@@ -79,11 +85,16 @@ Secret job_key(const Settings& settings) {
   }
   if (!settings.key.empty()) return Secret::from_text(settings.key);
   const char* const of_mpirun = key_from_mpirun();
-  if (of_mpirun != nullptr && !settings.encrypt.is_demanded()) return Secret::from_text(of_mpirun);
-  const Secret of_user = Secret::from_text(read_or_make_key_file(key_file_path()));
-  if (of_mpirun == nullptr) return of_user;
+  if (of_mpirun == nullptr) return Secret::from_text(read_or_make_key_file(key_file_path()));
   // mpirun has sent its key in the clear, so against those who can read packets it serves only to keep jobs apart.
-  return Secret(of_user.sign("sennit mpirun job 1", {Secret::from_text(of_mpirun).bytes()}));
+  if (settings.encrypt.is_demanded()) return key_file_mixed_with(of_mpirun);
+  const char* const offer = secure_getenv(kKeyOfferVariable);
+  return settings.encrypt && offer != nullptr ? offered_key(offer, of_mpirun, settings) : Secret::from_text(of_mpirun);
+}
+
+Secret key_file_mixed_with(std::string_view nonce) {
+  const Secret of_user = Secret::from_text(read_or_make_key_file(key_file_path()));
+  return Secret(of_user.sign("sennit mpirun job 1", {Secret::from_text(nonce).bytes()}));
 }
 
 std::filesystem::path key_file_path() {
@@ -114,9 +125,9 @@ std::string read_or_make_key_file(const std::filesystem::path& path) {
 }
 
 std::string key_text_with(const Settings& settings, std::string_view nonce) {
-  return hexadecimal(job_key(settings).sign("key of one job", {std::as_bytes(std::span(nonce))}));
+  return to_hex(job_key(settings).sign("key of one job", {std::as_bytes(std::span(nonce))}));
 }
 
-std::string generate_key_text() { return hexadecimal(Secret::generate().bytes()); }
+std::string generate_key_text() { return to_hex(Secret::generate().bytes()); }
 
 }  // namespace sennit

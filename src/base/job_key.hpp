@@ -10,12 +10,15 @@ namespace sennit {
 
 /// Set for the ranks by `sennit mpirun` if it passes SENNIT_KEY on. It cannot know whether they will demand encryption.
 inline constexpr const char* kKeyExportedVariable = "SENNIT_MPIRUN_EXPORTED_KEY";
-/// The key that `sennit mpirun` draws for each job.
+/// The nonce that `sennit mpirun` draws for each job. It is the key only of a job without encryption.
 inline constexpr const char* kMpirunKeyVariable = "SENNIT_MPIRUN_KEY";
 
-/// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. Where
-/// encryption is demanded, mpirun's key is not enough, and is mixed with the file's. Throws `Error`.
+/// The job's secret: `Settings::key`, else the key that `sennit mpirun` offers, else the one that mpirun drew for the
+/// job, else the user's key file. Where encryption is demanded, it relies on nothing that has come through mpirun.
+/// Throws `Error`.
 Secret job_key(const Settings& settings);
+/// A key for one job, which only holders of the user's key file can work out. Throws as `read_or_make_key_file` does.
+Secret key_file_mixed_with(std::string_view nonce);
 
 /// ~/.sennit/key, which a shared home makes the same on every machine. Without a home, a place in /tmp.
 std::filesystem::path key_file_path();

@@ -4,6 +4,7 @@
 
 #include "base/secret.hpp"
 
+#include <fmt/core.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 #include <sys/random.h>
@@ -41,6 +42,20 @@ Sha256 keyed(const Digest& key, std::byte pad) {
 }
 
 }  // namespace
+
+std::string to_hex(const Digest& digest) {
+  std::string text;
+  for (const std::byte byte : digest) text += fmt::format("{:02x}", static_cast<unsigned>(byte));
+  return text;
+}
+
+std::optional<Digest> digest_from_hex(std::string_view digits) {
+  Digest digest{};
+  std::size_t size = 0;
+  const int is_read = OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(digest.data()), digest.size(), &size,
+                                            std::string(digits).c_str(), 0);
+  return is_read == 1 && size == digest.size() ? std::optional(digest) : std::nullopt;
+}
 
 Secret Secret::from_text(std::string_view text) {
   return Secret(Sha256().add(std::as_bytes(std::span(text))).finish());

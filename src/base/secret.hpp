@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "sennit/buffers.hpp"
@@ -12,7 +14,10 @@ namespace sennit {
 
 using Digest = std::array<std::byte, 32>;
 
-/// A 256-bit key, such as the job's. It never crosses the wire; what is signed with it does.
+std::string to_hex(const Digest& digest);
+std::optional<Digest> digest_from_hex(std::string_view digits);
+
+/// A 256-bit key, such as the job's. It never crosses the wire in the clear; what is signed with it does.
 class Secret {
  public:
   explicit Secret(const Digest& bytes) : bytes_(bytes) {}

@@ -13,14 +13,13 @@
 #include <cstdlib>
 #include <deque>
 #include <filesystem>
-#include <fstream>
 #include <mutex>
-#include <set>
 #include <vector>
 
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/status.hpp"
 #include "src/base/file_descriptor.hpp"
+#include "src/base/mpirun_stream.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -55,9 +54,7 @@ std::atomic<int> exit_status = -1;
 Address own_address;
 
 void announce(std::string_view news) {
-  if (announcement().empty()) return;
-  const std::string lines = fmt::format("{0} {1} .\n{0} {1} .\n", announcement(), news);
-  while (write(launcher, lines.data(), lines.size()) < 0 && errno == EINTR) continue;
+  if (!announcement().empty()) write_announcement(launcher, announcement(), news);
 }
 
 void tell_witness() {
@@ -65,47 +62,6 @@ void tell_witness() {
   const std::string state = fmt::format("{:d} {}", open_endpoints == 0, exit_status.load()), line = state + '\n';
   send(witness, line.data(), line.size(), MSG_NOSIGNAL);
   if (open_endpoints == 0 || exit_status >= 0) announce(fmt::format("leaving {} {}", own_address.to_string(), state));
-}
-
-/// The rest of the first entry with this prefix, in a file of /proc. It is empty if there is none.
-std::string entry_of(const std::string& process, const char* file, char separator, std::string_view prefix) {
-  std::ifstream entries(fmt::format("/proc/{}/{}", process, file));
-  for (std::string entry; std::getline(entries, entry, separator);) {
-    if (entry.starts_with(prefix)) return entry.substr(prefix.size());
-  }
-  return "";
-}
-
-std::string parent_of(const std::string& process) { return entry_of(process, "status", '\n', "PPid:\t"); }
-
-std::string errors_of(const std::string& process) { return fmt::format("/proc/{}/fd/2", process); }
-
-/// The process that the launcher has started, the others between it and this one, and then this one.
-std::deque<std::string> lineage() {
-  std::error_code ignored;
-  for (std::deque<std::string> processes{fs::read_symlink("/proc/self", ignored).string()};;) {
-    std::string parent = parent_of(processes.front());
-    if (entry_of(parent, "environ", 0, "OMPI_COMM_WORLD_RANK=").empty() &&
-        entry_of(parent, "environ", 0, "MPI_LOCALRANKID=").empty())
-      return processes;
-    processes.push_front(std::move(parent));
-  }
-}
-
-/// Opens the first standard error in the lineage that leads straight to the launcher, or returns -1. Another may lead
-/// to a filter for whose end the script waits, so a witness that waits for the script must not hold that open.
-int open_launchers_pipe(const std::deque<std::string>& processes) {
-  std::error_code ignored;
-  std::set<fs::path> held;
-  for (fs::directory_iterator each(fmt::format("/proc/{}/fd", parent_of(processes.front())), ignored), end; each != end;
-       each.increment(ignored))
-    held.insert(fs::read_symlink(*each, ignored));
-  for (const std::string& process : processes) {
-    const fs::path target = fs::read_symlink(errors_of(process), ignored);
-    if (target.native().starts_with("pipe:") && held.contains(target))
-      return open(errors_of(process).c_str(), O_WRONLY | O_CLOEXEC);
-  }
-  return -1;
 }
 
 void start_witness() {

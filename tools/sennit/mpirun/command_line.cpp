@@ -206,7 +206,7 @@ Words for_mpich(const Words& arguments) {
   Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
   for (const std::string& name : own_variables()) {
     // Any user can read a command line.
-    if (!holds_key(name) && name != kMpirunKeyVariable)
+    if (!holds_key(name) && !name.starts_with(kMpirunKeyVariable))
       words.insert(words.end(), {"-genv", name + '=' + std::getenv(name.c_str())});
   }
   words.insert(words.end(), arguments.begin(), arguments.end());
@@ -216,7 +216,6 @@ Words for_mpich(const Words& arguments) {
 }  // namespace
 
 CommandLine command_line(const Words& arguments) {
-  setenv(kMpirunKeyVariable, generate_key_text().c_str(), 1);  // Only Open MPI 4's mpirun draws one itself.
   const std::string version = version_line();
   if (version.starts_with("HYDRA")) return {for_mpich(arguments), false};
   const char* const digits = std::strpbrk(version.c_str(), "123456789");

@@ -21,7 +21,7 @@ constexpr char kLostDaemon[] = "PRTE has lost communication with a remote daemon
 
 class AnnouncementFilter {
  public:
-  explicit AnnouncementFilter(Roster& roster) : roster_(roster) {}
+  AnnouncementFilter(Roster& roster, KeySender& keys) : roster_(roster), keys_(keys) {}
 
   void add(std::string_view text) {
     pending_ += text;
@@ -34,7 +34,7 @@ class AnnouncementFilter {
     std::string_view line(pending_.data(), size);
     if (line.ends_with(kLostDaemon)) roster_.note_lost_daemon();
     if (const std::size_t at = line.find(kAnnouncement); at != std::string_view::npos) {
-      roster_.take(line.substr(line.rfind(kAnnouncement) + std::string_view(kAnnouncement).size()));
+      take(line.substr(line.rfind(kAnnouncement) + std::string_view(kAnnouncement).size()));
       // What stands before it is the label of --tag-output or -prepend-rank, or else another rank's unfinished line.
       line = line.substr(0, at);
       if (line.ends_with("<stderr>:") || line.ends_with("<stderr>: ") ||
@@ -45,8 +45,16 @@ class AnnouncementFilter {
     pending_.erase(0, size);
   }
 
+  void take(std::string_view news) {
+    const std::size_t end = news.rfind(" .");
+    if (end == std::string_view::npos) return;
+    roster_.take(news.substr(0, end));
+    keys_.take(news.substr(0, end));
+  }
+
   std::string pending_;
   Roster& roster_;
+  KeySender& keys_;
 };
 
 /// If it is not, mpirun may be holding output for a slow reader.
@@ -57,11 +65,12 @@ bool is_output_drained() {
 
 }  // namespace
 
-bool relay(const FileDescriptor& errors, Roster& roster) {
+bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys) {
   using Clock = std::chrono::steady_clock;
-  AnnouncementFilter filter(roster);
+  AnnouncementFilter filter(roster, keys);
   Clock::duration since_look{}, since_over{};  // Both count only the time spent waiting for mpirun.
   for (std::array<char, 4096> chunk{}; since_over < kTimeToEnd;) {
+    keys.send_ready();
     pollfd readable{errors.get(), POLLIN, 0};
     const Clock::time_point began = Clock::now();
     const int ready = poll(&readable, 1, kTickMs);

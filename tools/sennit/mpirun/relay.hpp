@@ -3,14 +3,14 @@
 #pragma once
 
 #include "base/file_descriptor.hpp"
+#include "base/mpirun_stream.hpp"
+#include "mpirun/key_sender.hpp"
 #include "mpirun/roster.hpp"
 
 namespace sennit::tool {
 
-inline constexpr char kAnnouncement[] = "sennit: this rank's messages go through the plug-in";
-
-/// Passes mpirun's standard error on to ours, and the announcements in it to the roster. Returns true once mpirun has
+/// Passes mpirun's standard error on to ours, and the announcements in it to `roster` and `keys`. Returns true once mpirun has
 /// ended, or false if it still runs although the job is over.
-bool relay(const FileDescriptor& errors, Roster& roster);
+bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys);
 
 }  // namespace sennit::tool

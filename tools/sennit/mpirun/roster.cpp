@@ -9,9 +9,7 @@
 namespace sennit::tool {
 
 void Roster::take(std::string_view news) {
-  const std::size_t end = news.rfind(" .");
-  if (end == std::string_view::npos) return;
-  std::istringstream words{std::string(news.substr(0, end))};
+  std::istringstream words{std::string(news)};
   std::string event, name, text;
   words >> event >> name;
   uses_sennit_ |= event == "opened" || event == "joined";

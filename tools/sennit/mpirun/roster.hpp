@@ -16,8 +16,6 @@
 //     exited RANK FINALIZED STATUS        the process is gone
 //     over RANK                           so is the script that started it, if it is watched
 //     returned WRAPPER STATUS             under ULFM, the status of the program or script that the launcher started
-//
-// Launchers cut a stream into chunks and mix those of all ranks. So each line ends in " ." and is written twice.
 #pragma once
 
 #include <map>

@@ -92,7 +92,7 @@ static const Scenarios kTable{
       has 0 "the job ran"
     )sh"},
     // The job's machines share a home. A process outside the job lacks that, and has the key that mpirun has sent.
-    {.name = "mpirun_sends_default_key", .open = "What mpirun sends in the clear is enough to join", .script = R"sh(
+    {.name = "mpirun_sends_default_key", .script = R"sh(
       . "$here/mpi.sh"
       needs "the plug-in" test -e "$build/lib/libsennit-fi.so"
       lab 2 clean
@@ -110,6 +110,57 @@ static const Scenarios kTable{
       SENNIT_ENCRYPT=1 control call_from home 7001
       SENNIT_ENCRYPT=1 control is_refused 7002
       is_refused 7003 || fail "the stranger's messages were taken"
+    )sh"},
+    // No rank has the command's key file.
+    {.name = "mpirun_hands_key_out",
+     .cases = {"spawn", "script", "firewall", "tcp"},
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .cores = 2,
+     .script = R"sh(
+      . "$here/own_homes.sh"
+      compile $([[ $1 == spawn ]] && echo spawn || echo secret) own_home.c
+      case $1 in
+        spawn) passes '^the sum is 3$' across 90 h0:2,h1:2 -np 1 $program ;;
+        script) passes "the job ran" across 90 h0,h1 -np 2 bash -c "$program 2>/dev/null; exit" ;;
+        firewall)
+          drop_udp "!= 20000-20019"
+          SENNIT_PORT=20000-20019 passes "the job ran" across 90 h0,h1 -np 2 $program ;;
+        tcp)
+          control netlab block-udp
+          SENNIT_PROVIDERS=shm,tcp passes "the job ran" across 90 h0,h1 -np 2 $program ;;
+      esac
+      has 0 "go through the plug-in"
+    )sh"},
+    // The key that is handed out is the one that SENNIT_ENCRYPT=1 has a rank work out from the command's file.
+    {.name = "mpirun_hands_key_out_unread", .cores = 2, .script = R"sh(
+      . "$here/own_homes.sh"
+      compile secret
+      ip netns exec $NETLAB-switch $python "$here/programs/listener.py" p1 $tmp &
+      control within 60 test -e listening
+      passes "the job ran" across 90 h0,h1 -np 1 $here/programs/tell_key $program : -np 1 env HOME=$tmp $program
+      control test -s key
+      rm listening
+      wait $! || fail "the key is in the recording, or nothing was recorded"
+    )sh"},
+    {.name = "mpirun_says_that_key_is_blocked", .seconds = 10, .script = R"sh(
+      . "$here/own_homes.sh"
+      compile secret own_home.c
+      drop_udp 0-65535
+      logged across 90 h0,h1 -np 2 $program &
+      must await 60 1 "the job's key has not come"
+      control netlab on 1 nft delete table inet wall
+      must wait $!
+      has 1 "the job ran"
+    )sh"},
+    {.name = "mpirun_sends_chosen_key", .open = "SENNIT_KEY crosses the network in the clear", .script = R"sh(
+      . "$here/mpi.sh"
+      compile secret
+      lab 2 clean
+      ip netns exec $NETLAB-switch $python "$here/programs/listener.py" p1 $tmp $SENNIT_KEY &
+      control within 60 test -e listening
+      control passes "the job ran" across 90 h0,h1 -np 2 $program
+      rm listening
+      wait $! || fail "the key is in the recording"
     )sh"},
 };
 

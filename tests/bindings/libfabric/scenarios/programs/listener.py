@@ -1,7 +1,7 @@
 """listener.py INTERFACE FOLDER KEY...: records a link, from when it makes FOLDER/listening until that is removed.
 
 It exits with 1 if it heard one of the keys or the program's message, and with 2 if it did not even hear mpirun's own
-key and some datagrams.
+key and some datagrams. FOLDER/key may by then hold the bytes of one more key.
 """
 
 import pathlib
@@ -33,7 +33,10 @@ for stream in streams.values():
         except zlib.error:
             pass
 heard = b"\0".join(texts)
-if any(key.encode() in heard for key in sys.argv[3:]):
+keys = [key.encode() for key in sys.argv[3:]]
+if (late := pathlib.Path(sys.argv[2], "key")).exists():
+    keys += [late.read_bytes(), late.read_bytes().hex().encode()]
+if any(key in heard for key in keys):
     print("the key crossed in the clear"), exit(1)
 if b"oil-" in heard:
     print("the message crossed in the clear"), exit(1)

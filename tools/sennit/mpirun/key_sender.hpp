@@ -1,0 +1,31 @@
+// Sends the job's key to the ranks that ask for it. base/mpirun_key.hpp describes the exchange.
+#pragma once
+
+#include <deque>
+
+#include "base/file_descriptor.hpp"
+#include "base/mpirun_key.hpp"
+
+namespace sennit::tool {
+
+class KeySender {
+ public:
+  /// Makes the job's key, unless the settings have one, and sets the variables that the ranks must inherit.
+  explicit KeySender(const Settings& settings);
+
+  /// Begins to answer this announcement, if it is a request. A rank asks again if the answer is lost.
+  void take(std::string_view news);
+  /// Sends the answers whose connections have opened. It never waits.
+  void send_ready();
+
+ private:
+  struct Delivery {
+    FileDescriptor socket;
+    Digest encrypted_key;
+  };
+
+  std::optional<KeyOffer> offer_;
+  std::deque<Delivery> deliveries_;
+};
+
+}  // namespace sennit::tool
