@@ -20,6 +20,7 @@ A series whose source nobody has read, from 5.1 on, is refused, since its tables
 |---|---|
 | A lock round requests under threads; blocking sends; matched receives; local copies | 4, 5.0 |
 | Sends from a datatype's offset | before 4.1.6 |
+| Releasing the datatypes of sends | before 4.1.7, and 5.0 before 5.0.4 |
 | Refusing persistent buffered sends | before 5.0.11 |
 | Waits for a finalized rank; `osc/pt2pt`; refusing some windows of `osc/rdma`; cancelled sends; answers from `MPI_Mrecv` | 4 |
 | The second that `btl/ofi` sleeps as it closes; truncated receives; a fence in place of `PMIx_Connect` | 5.0 |

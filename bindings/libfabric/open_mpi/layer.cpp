@@ -33,6 +33,8 @@ struct Repair {
 /// A later repair wraps an earlier one of the same call.
 constexpr Repair kRepairsOfPmlCm[] = {
     {kSeries4And5, lock_requests},
+    {{{4, 0, 0}, {4, 1, 7}}, release_datatypes_of_sends},
+    {{{5, 0, 0}, {5, 0, 4}}, release_datatypes_of_sends},
     {{{4, 0, 0}, {4, 1, 6}}, repair_send_offsets},
     {{{4, 0, 0}, {5, 0, 11}}, refuse_persistent_buffered_sends},
     {{{5, 0, 11}, kSeries4And5.end}, repair_persistent_buffered_sends},

@@ -1,7 +1,6 @@
 // The repairs of pml/cm and mtl/ofi that a program of one thread needs too.
 #include <climits>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <new>
 
@@ -72,11 +71,8 @@ struct Send {
 
 /// Whether Open MPI receives straight into the program's buffer. Only the datatype's own flags can say.
 bool is_received_in_place(std::size_t count, Datatype type) {
-  constexpr std::size_t kSizeSlot = 7;                 // `cls_sizeof` in `opal_class_t`.
   constexpr std::uint16_t kOneRun = 16, kNoGaps = 32;  // OPAL_DATATYPE_FLAG_CONTIGUOUS and _NO_GAPS.
-  std::uint16_t flags = 0;
-  std::memcpy(&flags, reinterpret_cast<const char*>(type) + mpi().object_class[kSizeSlot], sizeof flags);
-  return count * Layout(type).size == 0 || (flags & (count == 1 ? kOneRun : kNoGaps)) != 0;
+  return count * Layout(type).size == 0 || (flags_of(type) & (count == 1 ? kOneRun : kNoGaps)) != 0;
 }
 
 /// MPI_Mrecv. Unless the data is received in place, mtl/ofi leaves it in a buffer of its own and reports success.

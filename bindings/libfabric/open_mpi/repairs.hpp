@@ -11,6 +11,7 @@ namespace sennit::plugin::open_mpi {
 // These take the table of pml/cm.
 
 void lock_requests(void** table);
+void release_datatypes_of_sends(void** table);
 void repair_send_offsets(void** table);
 void refuse_persistent_buffered_sends(void** table);
 void repair_persistent_buffered_sends(void** table);

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <cstdio>
+#include <cstring>
 #include <span>
 
 #include "bindings/libfabric/open_mpi/library.hpp"
@@ -46,6 +48,7 @@ struct Calls {
   SENNIT_CALL(PMPI_Type_create_resized, int(Datatype, Offset, Offset, Datatype*));
   SENNIT_CALL(PMPI_Type_commit, int(Datatype*));
   SENNIT_CALL(PMPI_Type_free, int(Datatype*));
+  SENNIT_CALL(PMPI_Request_free, int(void***));
   SENNIT_CALL(PMPI_Test, int(void**, int*, void*));
   SENNIT_CALL(PMPI_Wait, int(void**, MessageStatus*));
   SENNIT_CALL(PMPI_Comm_size, int(void*, int*));
@@ -55,6 +58,7 @@ struct Calls {
   SENNIT_CALL(PMPI_Comm_get_attr, int(void*, int, void*, int*));
   SENNIT_CALL(PMPI_Comm_set_attr, int(void*, int, void*));
   SENNIT_CALL(PMPI_Allgather, int(const void*, int, Datatype, void*, int, Datatype, void*));
+  SENNIT_CALL(ompi_datatype_destroy, int(Datatype*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
   SENNIT_CALL(opal_progress, void());
@@ -68,6 +72,13 @@ struct Calls {
 inline const Calls& mpi() {
   static const Calls calls;
   return calls;
+}
+
+inline std::uint16_t flags_of(Datatype type) {
+  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`.
+  std::uint16_t flags = 0;
+  std::memcpy(&flags, reinterpret_cast<const char*>(type) + mpi().object_class[kSizeSlot], sizeof flags);
+  return flags;
 }
 
 struct Layout {
