@@ -6,7 +6,10 @@
 
 **Cause.** MPICH 5.0.2 probes for a message of edges from any rank, takes its size, and then receives from any rank. A message in shared memory can come between the two, and is preferred.
 
-**Fix.** The plug-in redirects the program's imports of that call. Its own version tells both ends of each edge by an all-to-all, and calls `MPI_Dist_graph_create_adjacent`. It misses a static MPICH, and libraries that are loaded after `MPI_Init`.
+**Fix.** The plug-in redirects the program's imports of that call. Its own version tells both ends of each edge by an all-to-all, and calls `MPI_Dist_graph_create_adjacent`.
+That missed libraries which are loaded after `MPI_Init`, so it also changes the call's entries in MPICH's table of symbols (`mpich_late_library_gets_wrong_edges`).
+
+**What is left.** A static MPICH has no such table, and nothing shows whether its program makes the call, so a refusal would stop all its programs. No test shows that case, since the MPICH that the tests use has no static library. An address that `dlsym` gave before `MPI_Init` is missed too.
 
 **Not chosen.** `MPIR_CVAR_NOLOCAL=1` would take shared windows from every program.
 

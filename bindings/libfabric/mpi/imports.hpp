@@ -9,4 +9,7 @@ namespace sennit::plugin {
 /// Returns false if it imports no such function.
 bool redirect_import(const void* code, std::string_view name, void* replacement);
 
+/// Makes every name of this function lead to `replacement` for `dlsym`, and for the libraries that are loaded later.
+void redirect_exports(const void* function, void* replacement);
+
 }  // namespace sennit::plugin

@@ -60,6 +60,11 @@ int trade(typename Abi::Handle group, const std::vector<std::vector<int>>& lists
                   got_starts.data(), Abi::kInt, group);
 }
 
+void* graph_call_of_mpich() {
+  static void* const original = find_in_mpi("PMPI_Dist_graph_create");
+  return original;
+}
+
 /// MPI_Dist_graph_create. MPICH probes for the edges from any rank, and then receives from any rank, which may be
 /// another. So this tells both ends of each edge, and makes the graph from what each rank then knows.
 template <class Abi>
@@ -67,8 +72,8 @@ int create_graph(typename Abi::Handle group, int count, const int* sources, cons
                  const int* weights, typename Abi::Handle info, int reorder, void* graph) try {
   const int* const unweighted = Abi::unweighted();
   const auto report_mistake = [&] {
-    return call_mpi("PMPI_Dist_graph_create", group, count, sources, degrees, destinations, weights, info, reorder,
-                    graph);
+    const auto original = reinterpret_cast<decltype(&create_graph<Abi>)>(graph_call_of_mpich());
+    return original(group, count, sources, degrees, destinations, weights, info, reorder, graph);
   };
   int size = 0;
   if (const int error = call_mpi("PMPI_Comm_size", group, &size)) return error;
@@ -111,11 +116,13 @@ void repair_graphs() {
     return 0;
   };
   dl_iterate_phdr(add, &objects);
-  const bool is_profiled = find_in_mpi("MPI_Dist_graph_create") != find_in_mpi("PMPI_Dist_graph_create");
+  void* const repaired = reinterpret_cast<void*>(&create_graph<Abi>);
+  const bool is_profiled = find_in_mpi("MPI_Dist_graph_create") != graph_call_of_mpich();
   for (const void* object : objects) {
-    redirect_import(object, "PMPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph<Abi>));
-    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", reinterpret_cast<void*>(&create_graph<Abi>));
+    redirect_import(object, "PMPI_Dist_graph_create", repaired);
+    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", repaired);
   }
+  redirect_exports(graph_call_of_mpich(), repaired);
 }
 
 }  // namespace

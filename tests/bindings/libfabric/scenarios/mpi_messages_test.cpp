@@ -172,12 +172,16 @@ static const Scenarios kTable{
       trial() { logged across 40 h0,h1 -np 2 $program; has 2 '^0 wrong'; }
       each trial {1..6}
     )sh"},
-    {.name = "mpi_isend_leaks_datatypes",
-     .open = "On Open MPI 4.1.4, MPI_Isend never frees its datatype",
-     .script = R"sh(
+    {.name = "mpi_isend_leaks_datatypes", .script = R"sh(
       . "$here/mpi.sh"
       compile datatype_leak -include "$here/programs/sends_as_isends.h"
       says '^100 of 100' yielding 30 2 $program 8
+    )sh"},
+    {.name = "mpi_sends_free_datatypes_once", .versions = {kDebian, kOpenMpi5}, .cores = 2, .script = R"sh(
+      . "$here/mpi.sh"
+      compile freed_datatypes
+      trial() { MALLOC_PERTURB_=90 passes '^0 wrong' yielding 90 2 $program $1; has 2 '^0 wrong, 0 kept$'; }
+      each trial single multiple
     )sh"},
     {.name = "mpi_small_isends_exhaust_memory",
      .versions = {kOpenMpi5, kMpich},
@@ -219,11 +223,7 @@ static const Scenarios kTable{
       control says ^sending yielding 15 2 $program mrecv 16
       has 1 ^returned
     )sh"},
-    {.name = "mpich_late_library_gets_wrong_edges",
-     .versions = {kMpich},
-     .cores = 2,
-     .open = "MPI_Dist_graph_create gives wrong edges in a library that is loaded after MPI_Init",
-     .script = R"sh(
+    {.name = "mpich_late_library_gets_wrong_edges", .versions = {kMpich}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile distributed_graph
       lab 2
