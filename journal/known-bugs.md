@@ -52,7 +52,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 |---|---|---|
 | K24 | By default, whoever reads packets can forge them. | Fixed: `dead_ranks_port_leaks_payloads`, `Delivery.EncryptionHidesThePayloadAndRejectsTampering`. [Encryption is the default](encryption-by-default.md). |
 | K25 | Whoever binds a dead rank's port reads its payloads. | Fixed: `dead_ranks_port_leaks_payloads`. |
-| K26 | `sennit mpirun` sends the key in the clear. | **Open:** `mpirun_sends_default_key`. |
+| K26 | `sennit mpirun` sends the key in the clear. | Fixed by default: `mpirun_sends_default_key`. **Open** for `SENNIT_KEY`: `mpirun_sends_chosen_key`. |
 | K27 | All of a user's jobs share the key file. | **Open:** none. |
 | K28 | A holder of the key grows or stalls the launcher. | **Open:** none. The stall remains. [The growth is bounded](bugs/bootstrap_answers_pile_up.md), by a reading of the code. |
 | K29 | Whoever overhears a shared `TCPStore` can mix two torch jobs. | **Open:** `torch_1_overheard_stores_mix`. With the compiled back end it is fixed: `torch_overheard_stores_mix`. |
@@ -83,7 +83,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K48 | A GPU's pointer in a former block of the host's is accepted. | **Open:** `gpu_pointer_in_former_host_block`. |
 | K133 | An access to a closed region causes recoveries without end. | Fixed: `closed_region_recovers_for_ever`. |
 | K134 | Small MPI sends grow their sender without a bound. | **Open:** `mpi_small_isends_exhaust_memory`. `MPI_Send` is fixed: `mpi_small_sends_exhaust_memory`. |
-| K135 | Open MPI 4.1.4's `MPI_Isend` leaks its datatype. | **Open:** `mpi_isend_leaks_datatypes`. |
+| K135 | Open MPI 4.1.4's `MPI_Isend` leaks its datatype. | Fixed: `mpi_isend_leaks_datatypes`. |
 | K136 | Closing waits without a limit for a live receiver that has no room. | **Open:** none. |
 | K137 | `revoke` hangs under a lock that a custom reduction needs. | [Shown to be impossible](bugs/revoke_waits_for_locked_reduction.md): `revoke_waits_for_locked_reduction`. |
 | K138 | One stopped thread stops its domain. | **Open:** `stopped_thread_stops_domain`. |

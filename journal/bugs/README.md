@@ -176,7 +176,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [nccl_communicators_use_up_port_range](nccl_communicators_use_up_port_range.md) | fixed | NCCL's communicators used up a range of ports of the documented size |
 | [mpi_tests_share_session_folder](mpi_tests_share_session_folder.md) | fixed | Tests that started Open MPI 4 at the same time could hang |
 | [mpi_second_session_hangs](mpi_second_session_hangs.md) | open | On Open MPI 5, a second session can hang as it starts |
-| [mpirun_sends_default_key](mpirun_sends_default_key.md) | open | By default, `sennit mpirun` sends the job's key in the clear |
+| [mpirun_sends_default_key](mpirun_sends_default_key.md) | partly fixed | By default, `sennit mpirun` sent the job's key in the clear |
 | [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | open | An MPI job outlasts a machine that is lost after its last message |
 | [open_mpi_4_huge_accumulate_overruns](open_mpi_4_huge_accumulate_overruns.md) | fixed | On Open MPI 4, an accumulate of over 2 GiB crashed its target |
 | [ulfm_isendrecv_outlasts_dead_rank](ulfm_isendrecv_outlasts_dead_rank.md) | fixed | Under ULFM, `MPI_Isendrecv` waited for ever for a killed rank |

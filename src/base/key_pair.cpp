@@ -33,7 +33,8 @@ std::optional<Secret> KeyPair::shared_with(const Digest& other_public_key) const
                                                                             EVP_PKEY_CTX_free);
   Digest shared{};
   std::size_t size = shared.size();
-  if (!context || EVP_PKEY_derive_init(context.get()) != 1 || EVP_PKEY_derive_set_peer(context.get(), other.get()) != 1 ||
+  if (!context || EVP_PKEY_derive_init(context.get()) != 1 ||
+      EVP_PKEY_derive_set_peer(context.get(), other.get()) != 1 ||
       EVP_PKEY_derive(context.get(), reinterpret_cast<unsigned char*>(shared.data()), &size) != 1)
     return std::nullopt;
   return Secret(shared);

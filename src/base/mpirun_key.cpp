@@ -83,7 +83,8 @@ class KeyPort {
       ppoll(&readable, 1, &left, nullptr);
       const FileDescriptor caller(is_tcp_ ? accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1);
       const FileDescriptor& source = is_tcp_ ? caller : socket_;
-      if (Digest got{}; source && recv(source.get(), got.data(), got.size(), MSG_DONTWAIT) == std::ssize(got)) return got;
+      if (Digest got{}; source && recv(source.get(), got.data(), got.size(), MSG_DONTWAIT) == std::ssize(got))
+        return got;
     }
     return std::nullopt;
   }

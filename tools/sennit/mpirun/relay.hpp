@@ -9,8 +9,8 @@
 
 namespace sennit::tool {
 
-/// Passes mpirun's standard error on to ours, and the announcements in it to `roster` and `keys`. Returns true once mpirun has
-/// ended, or false if it still runs although the job is over.
+/// Passes mpirun's standard error on to ours, and the announcements in it to `roster` and `keys`. Returns true once
+/// mpirun has ended, or false if it still runs although the job is over.
 bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys);
 
 }  // namespace sennit::tool
