@@ -86,13 +86,25 @@ Handle* opened(Handle* const* handle) {
   return *handle;
 }
 
+constexpr char kNoSize[] =
+    "an assumed-size array has no size: pass a section of it, such as a(1:n). An empty section such as a(1:-1) can "
+    "look the same, so write a(1:max(n, 0))";
+
+/// Such an array is contiguous, and its last extent is -1. gfortran gives an empty section such as a(1:-1) that too.
+bool may_be_of_assumed_size(Array& array) {
+  auto expected = static_cast<CFI_index_t>(array.elem_len);
+  for (int i = 0; i < array.rank; expected *= array.dim[i++].extent) {
+    if (array.dim[i].sm != expected) return false;
+  }
+  return array.rank > 0 && array.dim[array.rank - 1].extent == -1;
+}
+
 /// An array's strides. Fortran's first index runs fastest, and C's last.
 class Layout {
  public:
   explicit Layout(Array& array) : strides_{array.elem_len, static_cast<std::size_t>(array.rank), dimensions_.data()} {
+    require(!may_be_of_assumed_size(array), kNoSize);
     for (int i = 0; i < array.rank; ++i) {
-      require(array.dim[i].extent != -1 || i != array.rank - 1,
-              "an assumed-size array has no size: pass a section of it, such as a(1:n)");
       dimensions_[array.rank - 1 - i] = {static_cast<std::size_t>(std::max<CFI_index_t>(array.dim[i].extent, 0)),
                                          array.dim[i].sm};
     }
@@ -479,6 +491,7 @@ int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
   bool is_exact = false;
   report(error, [&] {
     data->require_exact(data->element_size);
+    require(!data->hides_assumed_size(), kNoSize);
     is_exact = true;
     return SENNIT_OK;
   });

@@ -35,6 +35,12 @@ struct Descriptor {
         "gfortran cannot say here where a component of an array, such as cells%vx, or an element of a polymorphic one "
         "lies: pass a plain array, and if an assignment has allocated that, all of it as a section, such as a(:)");
   }
+
+  /// gfortran marks an assumed size by the upper bound -1. That gives the standard's extent of -1 only if the lower
+  /// bound is 1. Other arrays come with that lower bound, whatever they were declared with.
+  bool hides_assumed_size() const {
+    return rank > 0 && dimensions()[rank - 1].upper == -1 && dimensions()[rank - 1].lower != 1;
+  }
 };
 
 /// The end of a `class(*)`, which follows a scalar's address or an array's dimensions.

@@ -14,6 +14,19 @@ static const Scenarios kTable{
       control trial
       each trial -fno-underscoring -fsecond-underscore
     )sh"},
+    // Its program also passes arrays of assumed size, which must be refused whatever their lower bound.
+    {.name = "fortran_takes_empty_row", .script = R"sh(
+      needs "a Fortran compiler" test -e "$build/fortran/sennit.mod"
+      control gfortran -I"$build/fortran" "$here/empty.f90" -L"$build/lib" -Wl,-rpath,"$build/lib" -lsennit_fortran
+      control each ./a.out "row "{0,-2}
+      must ./a.out row -1
+    )sh"},
+    {.name = "fortran_refuses_empty_section", .open = "It looks like an assumed-size array", .script = R"sh(
+      needs "a Fortran compiler" test -e "$build/fortran/sennit.mod"
+      control gfortran -I"$build/fortran" "$here/empty.f90" -L"$build/lib" -Wl,-rpath,"$build/lib" -lsennit_fortran
+      control each ./a.out "column "{0,-2}
+      must ./a.out column -1
+    )sh"},
     {.name = "fortran_refuses_array_from_intrinsic",
      .open = "gfortran leaves the distance between the elements unset",
      .script = R"sh(
