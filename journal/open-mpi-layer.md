@@ -18,7 +18,7 @@ A series whose source nobody has read, from 5.1 on, is refused, since its tables
 
 | repair | versions |
 |---|---|
-| A lock round requests under threads; blocking sends; matched receives; local copies | 4, 5.0 |
+| A lock round requests under threads; blocking sends; matched receives; local copies; collectives of mixed datatypes | 4, 5.0 |
 | Sends from a datatype's offset | before 4.1.6 |
 | Releasing the datatypes of sends | before 4.1.7, and 5.0 before 5.0.4 |
 | Refusing persistent buffered sends | before 5.0.11 |

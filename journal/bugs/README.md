@@ -90,6 +90,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [libfabric_writes_fail_at_busy_target](libfabric_writes_fail_at_busy_target.md) | fixed | Accepted writes with immediate data failed while their target computed |
 | [many_writers_fail_at_busy_target](many_writers_fail_at_busy_target.md) | fixed | With over 1,024 writers, writes fail while their target computes |
 | [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
+| [open_mpi_5_gather_scrambles_columns](open_mpi_5_gather_scrambles_columns.md) | fixed | Open MPI's collectives went wrong if their ranks gave different datatypes |
+| [mpich_isendrecv_replace_gives_wrong_data](mpich_isendrecv_replace_gives_wrong_data.md) | fixed | On MPICH, `MPI_Isendrecv_replace` of a subarray gave wrong data |
+| [fortran_refuses_empty_section](fortran_refuses_empty_section.md) | partly fixed | Fortran takes an empty section for an assumed-size array |
+| [fortran_takes_assumed_size_as_empty](fortran_takes_assumed_size_as_empty.md) | fixed | Fortran moved nothing, or too little, of an assumed-size array |
+| [mpich_mrecv_from_any_rank_crashes](mpich_mrecv_from_any_rank_crashes.md) | fixed | On MPICH, `MPI_Mrecv` into a vector crashed after a probe from any rank |
 | [nccl_exit_fails_delivered_send](nccl_exit_fails_delivered_send.md) | fixed | An NCCL rank that finished and exited gave its sender `ncclRemoteError` |
 | [open_mpi_5_spawn_kills_daemon](open_mpi_5_spawn_kills_daemon.md) | fixed | On Open MPI 5, `MPI_Comm_spawn` across hosts killed a daemon of the launcher |
 | [flush_denies_delivered_injects](flush_denies_delivered_injects.md) | fixed | A flush said "did not happen" although some of its injects were delivered |

@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <cstdint>
+#include <cstdlib>
 #include <numeric>
 
 #include "bindings/libfabric/mpi/client.hpp"
@@ -13,7 +14,7 @@ namespace {
 
 struct OwnAbi {
   using Handle = int;
-  static constexpr Handle kInt = 0x4c000405;
+  static constexpr Handle kInt = 0x4c000405, kPacked = 0x4c00010f;
   static constexpr int kThreadMultiple = 3, kNoMemory = 34;
   static const int* unweighted() { return *static_cast<int* const*>(find_in_mpi("MPI_UNWEIGHTED")); }
 };
@@ -21,7 +22,7 @@ struct OwnAbi {
 /// That of MPI 5.0, in libmpi_abi.so.
 struct StandardAbi {
   using Handle = std::intptr_t;
-  static constexpr Handle kInt = 0x209;
+  static constexpr Handle kInt = 0x209, kPacked = 0x207;
   static constexpr int kThreadMultiple = 4096, kNoMemory = 39;
   static const int* unweighted() { return reinterpret_cast<const int*>(10); }
 };
@@ -58,6 +59,12 @@ int trade(typename Abi::Handle group, const std::vector<std::vector<int>>& lists
   sent.reserve(1);  // MPICH takes two null buffers for the same one.
   return call_mpi("PMPI_Alltoallv", sent.data(), counts.data(), starts.data(), Abi::kInt, got.data(), got_counts.data(),
                   got_starts.data(), Abi::kInt, group);
+}
+
+template <class Abi>
+int report_lack_of_memory(typename Abi::Handle group) {
+  call_mpi("PMPI_Comm_call_errhandler", group, Abi::kNoMemory);
+  return Abi::kNoMemory;
 }
 
 void* graph_call_of_mpich() {
@@ -104,25 +111,72 @@ int create_graph(typename Abi::Handle group, int count, const int* sources, cons
                   weights_of(kIn), static_cast<int>(ends[kOut].size()), ends[kOut].data(), weights_of(kOut), info,
                   reorder, graph);
 } catch (const std::bad_alloc&) {
-  call_mpi("PMPI_Comm_call_errhandler", group, Abi::kNoMemory);
-  return Abi::kNoMemory;
+  return report_lack_of_memory<Abi>(group);
 }
 
+/// The key of an attribute that is a copy of data, which lasts for as long as its datatype.
 template <class Abi>
-void repair_graphs() {
+int make_key_of_copy() {
+  const auto release = +[](typename Abi::Handle, int, void* copy, void*) {
+    std::free(copy);
+    return 0;
+  };
+  int key = 0;
+  call_mpi("PMPI_Type_create_keyval", nullptr, release, &key, nullptr);
+  return key;
+}
+
+/// MPI_Isendrecv_replace. MPICH packs the data, and then sends that copy as if it were still laid out by the datatype.
+template <class Abi, class Count>
+int exchange(void* buffer, Count count, typename Abi::Handle type, int to, int sent_tag, int from, int wanted_tag,
+             typename Abi::Handle group, void* request) {
+  const std::int64_t elements = count;
+  std::int64_t room = 0, size = 0;
+  if (const int error = call_mpi("PMPI_Pack_size_c", elements, type, group, &room)) return error;
+  void* const copy = std::malloc(room + 1);
+  if (copy == nullptr) return report_lack_of_memory<Abi>(group);
+  typename Abi::Handle bytes{};
+  int key = make_key_of_copy<Abi>();
+  int error = call_mpi("PMPI_Pack_c", buffer, elements, type, copy, room, &size, group);
+  if (error == 0) error = call_mpi("PMPI_Type_dup", Abi::kPacked, &bytes);
+  if (error == 0) error = call_mpi("PMPI_Type_set_attr", bytes, key, copy);
+  call_mpi("PMPI_Type_free_keyval", &key);
+  if (error != 0) {
+    std::free(copy);
+    return error;
+  }
+  error = call_mpi("PMPI_Isendrecv_c", copy, size, bytes, to, sent_tag, buffer, elements, type, from, wanted_tag, group,
+                   request);
+  call_mpi("PMPI_Type_free", &bytes);
+  return error;
+}
+
+/// Replaces one of MPI's calls, whose own code is at `original`. A profiler keeps its place in front of it.
+template <class Function>
+void replace_call(const std::string& name, const void* original, Function* replacement) {
   std::vector<const void*> objects;
   const auto add = [](dl_phdr_info* object, std::size_t, void* list) {
     static_cast<std::vector<const void*>*>(list)->push_back(object->dlpi_phdr);
     return 0;
   };
   dl_iterate_phdr(add, &objects);
-  void* const repaired = reinterpret_cast<void*>(&create_graph<Abi>);
-  const bool is_profiled = find_in_mpi("MPI_Dist_graph_create") != graph_call_of_mpich();
+  void* const repaired = reinterpret_cast<void*>(replacement);
+  const bool is_profiled = find_in_mpi(name.c_str()) != original;
   for (const void* object : objects) {
-    redirect_import(object, "PMPI_Dist_graph_create", repaired);
-    if (!is_profiled) redirect_import(object, "MPI_Dist_graph_create", repaired);
+    redirect_import(object, 'P' + name, repaired);
+    if (!is_profiled) redirect_import(object, name, repaired);
   }
-  redirect_exports(graph_call_of_mpich(), repaired);
+  redirect_exports(original, repaired);
+}
+
+template <class Abi>
+void repair() {
+  avoid_packed_gets<Abi>();
+  replace_call("MPI_Dist_graph_create", graph_call_of_mpich(), &create_graph<Abi>);
+  const void* const large = find_in_mpi("PMPI_Isendrecv_replace_c");
+  if (large == nullptr) return;
+  replace_call("MPI_Isendrecv_replace", find_in_mpi("PMPI_Isendrecv_replace"), &exchange<Abi, int>);
+  replace_call("MPI_Isendrecv_replace_c", large, &exchange<Abi, std::int64_t>);
 }
 
 }  // namespace
@@ -130,12 +184,10 @@ void repair_graphs() {
 void configure_mpich() {
   if (find_in_mpi("PMPI_T_cvar_get_index") == nullptr) return;
   if (find_in_mpi("MPIR_Dup_fn") != nullptr) {
-    avoid_packed_gets<OwnAbi>();
-    repair_graphs<OwnAbi>();
+    repair<OwnAbi>();
   } else if (int major = 0, minor = 0; find_in_mpi("PMPI_Abi_get_version") != nullptr &&
                                        call_mpi("PMPI_Abi_get_version", &major, &minor) == 0 && major == 1) {
-    avoid_packed_gets<StandardAbi>();
-    repair_graphs<StandardAbi>();
+    repair<StandardAbi>();
   }
 }
 

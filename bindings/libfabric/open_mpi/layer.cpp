@@ -75,6 +75,7 @@ void repair(const Version& version, bool has_mtl) {
   }
   if (void* const component = find_in_mpi("mca_osc_rdma_component"))
     (kSeries4.contain(version) ? refuse_faulty_windows : add_peers_for_windows)(static_cast<void**>(component));
+  repair_collectives_of_mixed_types();
   repair_scatter_between_groups();
   if (!kSeries4.contain(version)) return connect_by_fences();
   if (void* const mtl = find_in_mpi("ompi_mtl_ofi")) repair_canceled_sends(static_cast<void**>(mtl));

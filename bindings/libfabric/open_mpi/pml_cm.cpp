@@ -69,16 +69,10 @@ struct Send {
   static inline decltype(&repaired) original;
 };
 
-/// Whether Open MPI receives straight into the program's buffer. Only the datatype's own flags can say.
-bool is_received_in_place(std::size_t count, Datatype type) {
-  constexpr std::uint16_t kOneRun = 16, kNoGaps = 32;  // OPAL_DATATYPE_FLAG_CONTIGUOUS and _NO_GAPS.
-  return count * Layout(type).size == 0 || (flags_of(type) & (count == 1 ? kOneRun : kNoGaps)) != 0;
-}
-
 /// MPI_Mrecv. Unless the data is received in place, mtl/ofi leaves it in a buffer of its own and reports success.
 struct MatchedReceive {
   static int repaired(void* buffer, std::size_t count, Datatype type, void* message, MessageStatus* status) {
-    if (is_received_in_place(count, type)) return original(buffer, count, type, message, status);
+    if (is_moved_in_place(count, type)) return original(buffer, count, type, message, status);
     const std::size_t room = count * Layout(type).size;
     if (room > INT_MAX) return refuse_call("in this Open MPI, so large an MPI_Mrecv must be contiguous. Use MPI_Recv.");
     const std::unique_ptr<std::byte[]> packed(new (std::nothrow) std::byte[room]);
@@ -95,7 +89,7 @@ struct MatchedReceive {
 /// MPI_Imrecv has the same fault, and no call at its end in which to unpack.
 struct StartMatchedReceive {
   static int repaired(void* buffer, std::size_t count, Datatype type, void* message, void* request) {
-    if (is_received_in_place(count, type)) return original(buffer, count, type, message, request);
+    if (is_moved_in_place(count, type)) return original(buffer, count, type, message, request);
     return refuse_call("in this Open MPI, MPI_Imrecv would drop data that is not contiguous. Use MPI_Mrecv.");
   }
   static inline decltype(&repaired) original;

@@ -46,6 +46,7 @@ void stage_all_to_all();
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();
 
+void repair_collectives_of_mixed_types();
 void repair_scatter_between_groups();
 void repair_exchanges();
 

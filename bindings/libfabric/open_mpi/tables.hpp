@@ -93,6 +93,12 @@ struct Layout {
   Offset lower_bound = 0, extent = 0, first_byte = 0, true_extent = 0;
 };
 
+/// Whether Open MPI takes the program's buffer as one run of bytes. Only the datatype's own flags can say.
+inline bool is_moved_in_place(std::size_t count, Datatype type) {
+  constexpr std::uint16_t kOneRun = 16, kNoGaps = 32;  // OPAL_DATATYPE_FLAG_CONTIGUOUS and _NO_GAPS.
+  return count * Layout(type).size == 0 || (flags_of(type) & (count == 1 ? kOneRun : kNoGaps)) != 0;
+}
+
 /// Commits a new datatype for the one call that `use` makes. An operation that is still pending keeps it alive.
 template <class Use>
 int with_datatype(Datatype type, Use use) {

@@ -204,6 +204,8 @@ Words for_mpich(const Words& arguments) {
   setenv("MPIR_CVAR_CH4_IOV_DENSITY_MIN", "0", 1);  // For a static MPICH, which `configure_mpich` cannot reach.
   // An MPICH that is built with both prefers UCX.
   Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
+  // Its receive into several blocks can crash after a matched probe from any rank.
+  words.insert(words.end(), {"-genv", "MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"});
   for (const std::string& name : own_variables()) {
     // Any user can read a command line.
     if (!holds_key(name) && !name.starts_with(kMpirunKeyVariable))

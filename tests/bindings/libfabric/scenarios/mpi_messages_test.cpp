@@ -183,6 +183,44 @@ static const Scenarios kTable{
       trial() { MALLOC_PERTURB_=90 passes '^0 wrong' yielding 90 2 $program $1; has 2 '^0 wrong, 0 kept$'; }
       each trial single multiple
     )sh"},
+    {.name = "open_mpi_5_gather_scrambles_columns", .versions = {kDebian, kOpenMpi5}, .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile mixed_types
+      lab 2
+      trial() { passes '^0 wrong' across 60 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program "$@"; }
+      control each trial {"gather 6","bcast 70000"}" plain"
+      each trial "gather 6" "bcast 70000"
+    )sh"},
+    // These sizes get the algorithms that depend on the datatype.
+    {.name = "mpi_collectives_mix_datatypes",
+     .cases = {"4 allgatherv 30000", "16 bcast 300001"},
+     .versions = {kDebian, kOpenMpi5},
+     .cores = 4,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile mixed_types
+      passes '^0 wrong' yielding 120 $1 $program $2 $3
+    )sh"},
+    {.name = "mpich_isendrecv_replace_gives_wrong_data",
+     .cases = {"mpicc", "mpicc_abi"},
+     .versions = {kMpich},
+     .cores = 4,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      [[ $1 == mpicc ]] || mpicc() { mpicc_abi "$@"; }
+      compile mixed_types
+      lab 2
+      trial() { MALLOC_PERTURB_=90 passes '^0 wrong' across 60 h0:2,h1:2 -np 4 $program "$@"; }
+      control trial replace 4 plain
+      each trial "replace 4" "replace_c 300000"
+    )sh"},
+    {.name = "mpich_mrecv_from_any_rank_crashes", .versions = {kMpich}, .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile mrecv_from_any
+      lab 2
+      control passes ^RIGHT across 60 h0:2,h1:2 -np 4 $program plain
+      passes ^RIGHT across 60 h0:2,h1:2 -np 4 $program
+    )sh"},
     {.name = "mpi_small_isends_exhaust_memory",
      .versions = {kOpenMpi5, kMpich},
      .open = "Small MPI_Isends that run far ahead of their receiver grow the sender without a bound",
