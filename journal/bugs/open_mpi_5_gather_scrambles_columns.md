@@ -1,6 +1,6 @@
 # Open MPI's collectives went wrong if their ranks gave different datatypes
 
-**Found by** an independent test of a86206d6, made by a model. The last two cases were then found in Open MPI's source.
+**Found by** an independent test of a86206d6, made by a model. The last two cases were then found in Open MPI's source, and the last also by that test.
 
 | call | how it showed | cause |
 |---|---|---|
