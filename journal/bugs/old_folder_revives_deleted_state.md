@@ -6,4 +6,4 @@
 
 **Fix.** None is possible. A program that has gained the attribute and one that had deleted it give the same folder and the same `State`. The first is the commoner, so the changelog has a step for the second.
 
-**Test.** There is none, since it would demand the opposite of `resume_drops_added_state` from the same input.
+**Test.** The scenario of this name is expected to fail. It demands the opposite of `resume_drops_added_state` from the same folder, so both can never pass.

@@ -39,7 +39,9 @@ Scenario older_epochs(const char* name, const std::vector<std::string>& folders)
 Scenario older_place(const char* name, const std::vector<std::string>& cases) {
   return {.name = name, .cases = cases, .script = R"sh(
     cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/* .
-    OMP_NUM_THREADS=1 must logged job 100 -n $2 -- $python $here/older_place.py "${@:3}"
+    train() { OMP_NUM_THREADS=1 must logged job 100 -n $1 -- $python $here/older_place.py "${@:2}"; }
+    control train $2 fresh $4 $([[ $* == *told ]] && echo 64 || echo 0) "${@:6}"
+    train "${@:2}"
     has 1 "ends at step $1 and the rate 0.0125"
   )sh"};
 }
@@ -157,26 +159,40 @@ const Scenarios kTable{
     )sh"},
     older_epochs("old_epoch_folder_does_not_resume", {"finished 5", "last-batch 9", "between 4"}),
     older_epochs("old_folder_repeats_batches", {"uncounted 6"}),
-    older_place("old_folder_trains_on_dropped_batch", {"12 2 finished 270 drop_last", "12 2 finished 257 drop_last"}),
-    older_place("old_folder_on_other_size_loses_place", {"18 1 amid 256", "16 1 finished 256"}),
+    older_place("old_folder_trains_on_dropped_batch",
+                {"12 2 finished 270 256 drop_last", "12 2 finished 257 256 drop_last"}),
+    older_place("old_folder_on_other_size_loses_place",
+                {"18 1 amid 256 128", "16 1 finished 256 256", "9 4 amid 256 128 grows"}),
     older_place("old_folder_refuses_ordinary_epoch_loops",
-                {"12 2 finished 256 logs", "4 2 stepless 256", "11 2 between 256 told", "12 2 amid 256 told",
-                 "13 2 finished 257"}),
+                {"12 2 finished 256 256 logs", "4 2 stepless 256 0", "11 2 between 256 64 told",
+                 "12 2 amid 256 128 told", "13 2 finished 257 255"}),
     // Only a second test of `ends_epoch` shows that the scheduler's step belongs to the batch, and so has been made.
     {.name = "old_folder_steps_scheduler_twice", .script = R"sh(
       cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/finished .
-      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --grace 1 -- $python $here/older_place.py finished 256 updates $1; }
-      ! train || fail "it has guessed"
+      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --grace 1 -- $python $here/older_place.py $1 256 $2 updates "${@:3}"; }
+      control train fresh 0
+      ! train finished 256 || fail "it has guessed"
       has + 'RuntimeError: .*once more after the optimizer'
-      must train logs
+      must train finished 256 logs
       has 1 "ends at step 12 and the rate 0.025"
     )sh"},
-    {.name = "survive_without_a_round_takes_folder", .script = R"sh(
-      control logged job 150 -n 1 -- $python $here/anchored.py run 5
-      control cp -r run before
-      must logged job 150 -n 1 -- $python $here/anchored.py run 0
-      has 1 '^begins at step 5'
-      must diff -r before run
+    // A job of one rank looks at the model while one of two waits in step 5, and again when that has ended.
+    {.name = "survive_without_a_round_takes_folder", .seconds = 15, .cores = 2, .script = R"sh(
+      look() { must logged job 150 -n 1 -- $python $here/anchored.py $1 0; has 1 "^begins at step $2"; }
+      has_version() { compgen -G "$1/checkpoint-sennit.torch/version-[67].*.durable" >/dev/null; }
+      trial() {
+        PAUSE_UNTIL=$1.go job 300 -n 2 -- $python $here/anchored.py $1 10 >$1.log 2>&1 &
+        control within 150 has_version $1
+        $2 $1 '[45]'
+        touch $1.go
+        must wait $!
+        has 0 Warning $1.log
+        cp -r $1 $1.before
+        look $1 10
+        must diff -r $1.before $1
+      }
+      control trial alone true
+      trial watched look
     )sh"},
     // Two machines have their own disks, which are replaced in turn between jobs.
     {.name = "training_folder_decays_on_own_disks", .seconds = 15, .cores = 2, .script = R"sh(
@@ -200,11 +216,14 @@ const Scenarios kTable{
     // The disk is full until step 3 of the first job.
     {.name = "training_folder_lacks_its_beginning", .seconds = 10, .cores = 2, .script = R"sh(
       control mount --mkdir -t tmpfs -o size=4m tmpfs disk
+      train() { must logged job 150 -n 2 -- $python $here/anchored.py "$@"; }
+      resume() { train $1 10; has 2 '^begins at step 5 with the anchor 0.0'; }
+      control train disk/calm 5 disk/ballast
+      control resume disk/calm
       cat /dev/zero >disk/ballast
-      control logged job 150 -n 2 -- $python $here/anchored.py disk/run 5 disk/ballast
+      control train disk/run 5 disk/ballast
       control has + 'No space left'
-      must logged job 150 -n 2 -- $python $here/anchored.py disk/run 10
-      has 2 '^begins at step 5 with the anchor 0.0'
+      resume disk/run
     )sh"},
     // The first kill comes before the later job has committed.
     {.name = "resume_drops_added_state",
@@ -225,6 +244,19 @@ const Scenarios kTable{
       must diff expected found
       ! train nested 3 layer || fail "a new layer was dropped"
       has + 'had no .state.model._modules.average|Linear cannot be committed'
+    )sh"},
+    // The sample is just what a loop leaves that has deleted the attribute in its first step.
+    {.name = "old_folder_revives_deleted_state",
+     .seconds = 10,
+     .cores = 2,
+     .open = "An older commit does not tell a deleted attribute from one that the later job has added",
+     .script = R"sh(
+      train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded.py $1 $2 deleted; }
+      resume() { train $1 3; control has 2 '^attributes'; has 0 '^attributes.*average'; }
+      train own 1
+      control resume own
+      control cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid older
+      resume older
     )sh"},
     {.name = "survive_scales_rate_in_each_job",
      .versions = {kDebian, kLatestTorch},

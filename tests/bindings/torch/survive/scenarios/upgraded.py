@@ -1,4 +1,4 @@
-"""upgraded.py FOLDER EPOCHS [average|layer [STEP]]: the guide's loop over epochs, with something added to its state.
+"""upgraded.py FOLDER EPOCHS [average|layer|deleted [STEP]]: the guide's loop over epochs, with more in its state.
 
 Rank 0 is killed at that step. Commit c69290e7 wrote the samples in format-1-torch-epochs, by the loop of its own guide.
 """
@@ -29,6 +29,8 @@ def train(state: State) -> None:
         nn.functional.mse_loss(ddp(inputs), labels).backward()
         optimizer.step()
         optimizer.zero_grad(set_to_none=True)
+        if words == ["deleted"] and state.step == 0:
+            del state.average
         if words:
             average.weight.data.lerp_(model.weight.data, 0.1)
         if words[1:] == [str(state.step)] and os.environ["RANK"] == os.environ["SENNIT_JOB_RESTARTS"] == "0":
@@ -42,3 +44,4 @@ if words:
     (model if "layer" in words else state).average = average
 survive(train, state, folder=folder)
 os.write(1, f"weights {model.weight.tolist()} {average.weight.tolist()}\n".encode())
+os.write(1, f"attributes {sorted(vars(state))}\n".encode())
