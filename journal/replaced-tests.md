@@ -349,8 +349,8 @@ The waiter serves 100 endpoints, and its waits for a core count as pauses, after
 
 Models that had not written them found these. The testers' own checks pass, except where a bug's page says otherwise.
 
-- The `old_folder` scenarios compare no weights, and have no control and no growing job.
-- `survive_without_a_round_takes_folder` has no running trainer, and `training_folder_lacks_its_beginning` no control.
-- `survive_commits_amid_async_collective` lacks the large tensor. Under load it can pass without meeting its fault, as can `torch_ctrl_c_becomes_runtime_error`.
+- The `old_folder` scenarios compared no weights, and had no control and no growing job. They now compare with a plain loop, have a fresh folder as their control, and grow to four ranks.
+- `survive_without_a_round_takes_folder` had no running trainer, and `training_folder_lacks_its_beginning` no control. Each has that now.
+- `survive_commits_amid_async_collective` lacked the large tensor. Under load it could pass without meeting its fault, as could `torch_ctrl_c_becomes_runtime_error`. The first now has that tensor, and its late rank waits until the other has packed its commit. The second sends its signal only once `backward` has its gradients.
 - `spare_leaves_job_that_never_began` has no restart, growth or control.
 - The program `long_step` no longer demands notice at its first `should_resize`.

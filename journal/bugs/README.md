@@ -8,7 +8,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | bug | state | what happened |
 |---|---|---|
 | [tracebacks_mix_in_scenarios_log](tracebacks_mix_in_scenarios_log.md) | fixed | Two ranks' tracebacks mixed within a line, and failed a scenario |
-| [survive_zip_skips_wrapped_streams_batch](survive_zip_skips_wrapped_streams_batch.md) | open | A wrapped stream that is zipped before the loop loses a batch at each failure |
+| [survive_zip_skips_wrapped_streams_batch](survive_zip_skips_wrapped_streams_batch.md) | fixed | A wrapped stream that was zipped before the loop lost a batch at each failure |
 | [python_leftover_hides_death](python_leftover_hides_death.md) | fixed | Discarding a silent peer's message put its error off |
 | [recover_without_memory_forgets_lost_ranks](recover_without_memory_forgets_lost_ranks.md) | fixed | A `recover` that ran out of memory could forget who was lost |
 | [claimed_gap_overflows_debt](claimed_gap_overflows_debt.md) | fixed | A huge gap that a peer claimed overflowed the machine's debt |
@@ -25,6 +25,18 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |
 | [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | open | After a failure, a variable named a part that had left the state |
 | [survive_keeps_old_functions](survive_keeps_old_functions.md) | fixed | A failure undid the functions that a loop had set |
+| [survive_uses_old_wrapper](survive_uses_old_wrapper.md) | fixed | A wrapper from before a failure crashed the survivors, or let them train apart |
+| [survive_loses_layout_of_arrays](survive_loses_layout_of_arrays.md) | fixed | A failure gave arrays another layout, and split read-only views from their arrays |
+| [batches_workers_keep_copied_value](batches_workers_keep_copied_value.md) | fixed | The workers of `state.batches` kept an old copy of a value of the state |
+| [survive_gives_new_module_old_hooks](survive_gives_new_module_old_hooks.md) | fixed | After a failure, a new module had the hooks of the one that it had replaced |
+| [survive_shifts_variables_of_hooks](survive_shifts_variables_of_hooks.md) | fixed | Removing a hook gave its namesake's variables to the wrong hook |
+| [survive_wraps_forward_twice](survive_wraps_forward_twice.md) | fixed | A `forward` that `train` wraps was wrapped again at each failure |
+| [survive_splits_restored_optimizer_from_model](survive_splits_restored_optimizer_from_model.md) | fixed | After a failure, an optimizer from `state.restore` no longer trained a new head |
+| [survive_detaches_holders_tensors](survive_detaches_holders_tensors.md) | open | After a failure, tensors that `train` had taken from an object no longer belonged to it |
+| [survive_setup_draws_other_numbers](survive_setup_draws_other_numbers.md) | open | Set-up that only the first call makes shifts the later draws of `train` |
+| [survive_refuses_method_of_each_round](survive_refuses_method_of_each_round.md) | open | A method that each round sets before its use is refused |
+| [python_forgotten_poll_blocks_threads](python_forgotten_poll_blocks_threads.md) | open | A receive that was polled once holds up other threads' receives |
+| [survive_detaches_list_added_before_loop](survive_detaches_list_added_before_loop.md) | open | A list that `train` appends to the state before its loop is detached after a failure |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
 | [survive_without_a_round_takes_folder](survive_without_a_round_takes_folder.md) | fixed | A training job that made no round took the folder over |

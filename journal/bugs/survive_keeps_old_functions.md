@@ -6,6 +6,6 @@
 
 **Fix.** `Functions` refuses a commit if those differ from the ones with which the loop began. That also refuses a method that each round sets before its use, which looks the same.
 
-**What is left.** A new module that has more or fewer hooks than the first gets the first one's. Refusing that was tried, and ended loops that keep a copy of their best model.
+A new module with more or fewer hooks than the first [has its own page](survive_gives_new_module_old_hooks.md).
 
 **Test.** The scenario of this name.

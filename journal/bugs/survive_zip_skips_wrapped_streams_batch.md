@@ -1,11 +1,13 @@
-# A wrapped stream that is zipped before the loop loses a batch at each failure
+# A wrapped stream that was zipped before the loop lost a batch at each failure
 
 **Found by** a model that tried to break the fix of [survive_zip_skips_batch](survive_zip_skips_batch.md).
 
 **How it showed.** With `zip(map(f, stream), state.steps(12))`, one kill gave other weights and no error.
 
-**Cause.** The refusal looks only through a few kinds of iterator, and one generator.
+**Cause.** The refusal looked for a stream of the state, through only a few kinds of iterator. It could never have seen a generator that draws random numbers.
 
-**State.** It now also looks through `map` and `filter`. Deeper chains stay open, and no fix was tried for them.
+**Fix.** It no longer asks what the other iterator reads. In a `zip`, a `map` or a `zip_longest`, only a list, a tuple or a range may come before the loop. That also refuses harmless iterators, such as `itertools.count`, which must change places with the loop.
 
-**Test.** The scenario of this name is an expected failure. `survive_zip_skips_batch` has the case with `map`.
+**Failed attempt.** Looking through `map` and `filter` too left deeper chains open.
+
+**Test.** The scenario of this name.

@@ -16,7 +16,8 @@ ShellResult script(const std::string& commands) {
 
 // The samples must never change: they stand for what users have stored.
 TEST(Torch, ALaterJobGoesOnFromTheLastCommitOnDiskAndFromTheSample) {
-  for (const std::string sample : {"format-1-torch", "format-1-torch-2", "format-1-torch-3", "format-1-torch-4"}) {
+  for (const std::string sample :
+       {"format-1-torch", "format-1-torch-2", "format-1-torch-3", "format-1-torch-4", "format-1-torch-5"}) {
     const ShellResult result = script("sample=" + sample + R"(
       run() { sennit run -n $1 -- $python $here/on_disk.py $dir/$2 $3; }
       cp -r $here/../../job/checkpoint/samples/$sample $dir/sample

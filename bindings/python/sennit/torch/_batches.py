@@ -90,7 +90,7 @@ class Dealer:
             raise TypeError("commits hold an epoch's order, so the indices from `shuffle` must be plain data") from None
 
     def rest_of_epoch(
-        self, epoch: int, first: int, plan: Any, options: dict[str, Any], watch: Callable[[list[Any]], Any]
+        self, epoch: int, first: int, plan: Any, options: dict[str, Any], keeper: Any
     ) -> Iterator[tuple[Batch, int, int]]:
         """Each batch comes with the place at which the next begins, and the number of samples from there on."""
         order = self.order(epoch, plan)
@@ -108,14 +108,18 @@ class Dealer:
             return Share(epoch, places, [order[place] for place in places])
 
         shares: Any = self
-        self._mark = watch([self.dataset, self.collate]) if options.get("num_workers") else tuple
+        readers = [self.dataset, self.collate] if options.get("num_workers") else []
+        self._mark, has_new_values = (
+            (keeper.watch(readers), keeper.watch_variables(readers)) if readers else (tuple, bool)
+        )
         sampler, first_mark = map(share_at, starts), self._mark()
         loader: Any = iter(
             DataLoader(shares, None, sampler=sampler, collate_fn=_unchanged, generator=torch.Generator(), **options)
         )
         for start in starts:
             if loader is not None:
-                data, is_current = next(loader) if self._mark() == first_mark else (None, False)
+                is_current = self._mark() == first_mark and not has_new_values()
+                data, is_current = next(loader) if is_current else (None, False)
                 if not is_current:
                     warnings.warn(_STALE, RuntimeWarning, stacklevel=4)
                     loader = None

@@ -17,13 +17,15 @@ from . import _formats
 from ._functions import Functions
 from ._hooks import Hooks
 from ._inventory import Inventory, copy_of
-from ._kinds import GENERATOR, GENERATOR_CLASSES, HOLDER, from_plain, kind_of, to_plain
+from ._kinds import GENERATOR, GENERATOR_CLASSES, from_plain, to_plain
 from ._lost_state import LostState
+from ._moved_hooks import MovedHooks
 from ._operation import Receive
 from ._place import Place, require_first_in_zip
-from ._reach import Reach
+from ._reach import Reach, Variables
 from ._resizing import Resizing
 from ._roll_call import RollCall
+from ._sharing import Listing, Sharing, shared_by
 from ._state import USE_STEPS, Keeper
 from ._storages import StorageWriter
 from ._wrappers import Record, Wrappers
@@ -63,7 +65,9 @@ class Commits(Keeper):
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
         self._resumed_position: Any = None  # The position of that commit.
         self._made: dict[int, Any] = {}  # The data that its loads have made, until the loop begins.
+        self._loaded: set[Inventory] = set()  # Those that have been given that commit.
         self._functions: dict[str, Functions] = {}  # For each inventory, from when the loop begins.
+        self._moved_hooks: dict[str, MovedHooks] = {}  # Likewise.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
         self._added: dict[str, Any] = {}  # The attributes of the state that are newer than that commit's job.
         self._lost_ranks: list[dict[str, Any]] = []  # The data in that commit's parts that no rank goes on from.
@@ -154,6 +158,9 @@ class Commits(Keeper):
     def watch(self, readers: list[Any]) -> Callable[[], Any]:
         return Reach(readers, [each for inventory in self._inventories.values() for each in inventory.objects()])
 
+    def watch_variables(self, readers: list[Any]) -> Callable[[], bool]:
+        return Variables(readers).have_changed
+
     def restore(self, made_by_train: dict[str, Any]) -> None:
         if not self._may_restore:
             raise RuntimeError("`train` may call `state.restore` only once, and only before its first round")
@@ -168,10 +175,12 @@ class Commits(Keeper):
         if self._resumed is not None:
             # What `train` draws from here to its loop must be what the first call drew, too.
             draws = [(each, GENERATOR.read(each)) for each in self._state.originals(*GENERATOR_CLASSES).values()]
+            self._state.adopt(self._resumed["state"], only_trained=True)
             before = _copied(self._snapshot()) if self._shows_beginning else None
             self._load(self._resumed)
             if before:
                 self._show(before)
+            self._state.forget_adopted()
             for generator, saved in draws:
                 GENERATOR.put(generator, saved)
 
@@ -183,11 +192,11 @@ class Commits(Keeper):
             )
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
-        if holders := [each for each in self.originals(object) if kind_of(each) is HOLDER]:
-            require_first_in_zip(holders)
+        require_first_in_zip()
         self._wrappers.begin_loop()
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
+            self._moved_hooks[name] = MovedHooks(inventory)
         if resumed:
             self._hooks.put_back(resumed.get("hooks"))
             self._wrappers.offer_buckets()
@@ -195,6 +204,9 @@ class Commits(Keeper):
             self.plan = resumed.get("plan", b"")
             self._resumed_position = self._position()
         self._hooks.begin_loop(resumed.get("registered") if resumed else None)
+        moved = _values.loads(resumed["moved hooks"]) if resumed and "moved hooks" in resumed else {}
+        for name, hooks in self._moved_hooks.items():
+            hooks.put_back(moved.get(name, {}), self._hooks.may_differ())
         self._lost_state.begin_loop()
         self._made = {}
         self._functions = {name: Functions(each.by_path()) for name, each in self._inventories.items()}
@@ -321,19 +333,27 @@ class Commits(Keeper):
         storages, wrappers = StorageWriter(), self._wrappers.records()
         packed = self._header() | {"first draws": self._first_draws, "plan": self.plan}
         packed["machines"] = np.array(self.machines, "<i4").tobytes()
+        listings: dict[str, Listing] = {"state": [], "made": []}
         for name, inventory in self._inventories.items():
             own = tuple(each for each in wrappers if inventory.holds(each.parameters[0]))
-            packed[name] = inventory.pack(storages, own, self._inventories.values(), self._functions.get(name))
+            check = self._functions.get(name)
+            packed[name] = inventory.pack(storages, own, self._inventories.values(), check, listings[name])
+        moved = {name: each.record(listings[name], name in self._functions) for name, each in self._moved_hooks.items()}
+        packed |= {"moved hooks": _values.dumps(moved), "shared": shared_by(*listings.values())}
         packed |= {"registered": self._hooks.registered(), "hooks": self._hooks.record()}
         self._checkpoint.skip_alike(bool(wrappers))  # Elsewhere little is alike, and looking would delay the rest.
         return packed | storages.buffers()
 
     def _load(self, restored: Restored) -> tuple[Record, ...]:
         wrappers: list[Record] = []
+        added = self._inventories.get("made")
+        sharing = Sharing(restored["shared"], added.original_at) if added and "shared" in restored else None
         for name, inventory in self._inventories.items():
             if name in restored:
                 reader, made = _formats.reader(inventory, restored), self._made if name == "state" else None
-                records = reader.unpack(restored[name], restored, restored.part < 0, made=made)
+                is_repeated = inventory in self._loaded
+                records = reader.unpack(restored[name], restored, restored.part < 0, False, made, sharing, is_repeated)
+                self._loaded.add(inventory)
                 wrappers += (each for each in records if inventory.holds(each.parameters[0]))
         if "modes" in restored:
             _set_modes(restored["modes"])

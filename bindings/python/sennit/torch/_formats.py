@@ -13,7 +13,7 @@ from .. import _values
 from . import _kinds as kinds
 from ._inventory import Inventory
 
-CURRENT = b"4"
+CURRENT = b"5"
 
 
 class _Format3(Inventory):
@@ -45,10 +45,10 @@ class _Format1(_Format2):
 def reader(inventory: Inventory, commit: Mapping[str, Any]) -> Inventory:
     """An older commit comes from disk, and so is first read while the objects are still where the program put them."""
     if "format" in commit:
-        if commit["format"] not in (b"3", CURRENT):
+        if commit["format"] not in (b"3", b"4", CURRENT):
             number = bytes(commit["format"]).decode(errors="replace")
             raise RuntimeError(f"the commit has format {number}, which only a later release of Sennit can read")
-        if commit["format"] == CURRENT or not inventory.allow_pickle:
+        if commit["format"] != b"3" or not inventory.allow_pickle:
             return inventory
     if inventory.older is None:
         walk = _Format3 if "format" in commit else _Format2 if "hooks" in commit else _Format1

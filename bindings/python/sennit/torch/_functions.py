@@ -8,8 +8,8 @@ from typing import Any
 
 import torch
 
-from ._hook_variables import is_of_a_framework
-from ._kinds import SCHEDULER, Fingerprint, Refusal, hook_tables_of
+from ._kinds import SCHEDULER, Fingerprint, Refusal
+from ._moved_hooks import hooks_of
 
 _CHANGED = """the {} at `{}` cannot be committed: a round of the loop has given it other {}, which a failure would \
 undo. Set them before the loop, and let them ask `State` how to act"""
@@ -30,14 +30,7 @@ class Functions:
             return
         if not _are_alike(_functions_of(value), self._first[id(first)]):
             raise TypeError(_CHANGED.format(type(value).__name__, path, "functions"))
-        if value is first:
-            return
-        # A new tensor would lose its hooks. A module's further ones pass, since a model's copy has that model's.
-        own, firsts = _hooks_of(value), _hooks_of(first)
-        shared = own.keys() & firsts.keys()
-        if not _are_alike({at: own[at] for at in shared}, {at: firsts[at] for at in shared}) or (
-            own and torch.is_tensor(value)
-        ):
+        if value is not first and torch.is_tensor(value) and hooks_of(value):  # A new tensor would lose its hooks.
             raise TypeError(_CHANGED.format(type(value).__name__, path, "hooks"))
 
 
@@ -55,11 +48,6 @@ def _functions_of(owner: Any) -> dict[Any, Any]:
         if callable(each) and callable(method := getattr(type(owner), name, None))
         if getattr(each, "__func__", None) is not method
     }
-
-
-def _hooks_of(owner: Any) -> dict[Any, Any]:
-    hooks = (each for table in hook_tables_of(owner) for each in table.values())
-    return dict(enumerate(each for each in hooks if callable(each) and not is_of_a_framework(each)))
 
 
 def _are_alike(some: dict[Any, Any], others: dict[Any, Any]) -> bool:

@@ -30,8 +30,8 @@ _KEY = "kept by a hook"
 _NOT_PLAIN = "Let it keep only tensors and plain data"
 _IN_A_ROUND = """the hook `{}` cannot be committed: a round of the loop has registered it, so after a failure it would \
 be missing. Register it before the loop and let it ask `State` whether to act, or remove it within its round"""
-_MISSING = """a failure removes the hooks that `train` has registered, and this call has not registered `{}` again. \
-Register it in every call, before the loop"""
+_MISSING = """a failure removes the hooks and methods that `train` has set, and this call has not registered `{}` \
+again. Register it in every call, before the loop"""
 
 
 class _Entry(NamedTuple):
@@ -110,10 +110,10 @@ class Hooks:
     def __init__(self, state: Inventory):
         self._state = state
         self._is_committed: Callable[[Any], bool] = state.restores
-        self._first_later_handle = torch.utils.hooks.RemovableHandle.next_id
         self._kept: dict[Hashable, _Kept] = {}  # By their variables' identities, in the order of their finding.
         self._counts: collections.Counter[str] = collections.Counter()  # How many of those have each name.
         self._handles: list[Any] = []  # Of the hooks that `train` has registered.
+        self._lasting: set[Any] = set()  # Those that it had as its loop began. Their variables outlast their removal.
         self._entries: list[_Entry] = []  # In the order of their registration.
         self._before_loop: int | None = None  # How many of those there were when this call's loop began.
         self._awaited: dict[str, Any] = {}  # What the commit holds for hooks that `train` has yet to register again.
@@ -125,6 +125,11 @@ class Hooks:
         self._first_classes = [
             (each, type(each), dict(vars(type(each)))) for each in modules if kinds.parametrized_in(each)
         ]
+        owners = state.originals(torch.nn.Module, torch.optim.Optimizer).values()
+        self._first_methods = [
+            (each, kinds.methods_of(each)) for each in owners if kinds.kind_of(each) is kinds.ATTRIBUTES
+        ]
+        self._new_methods: list[str] = []  # The paths of the modules' methods that this call has set before its loop.
         for owner, table in self._tables():
             for number, hook in table.items():
                 if callable(hook):
@@ -162,14 +167,27 @@ class Hooks:
             self._forget_removed()
         self.put_back(record)
 
+    def may_differ(self) -> bool:
+        """Whether the rank that made the commit may have had other hooks."""
+        return self._is_anothers or self._is_resized
+
     def begin_loop(self, registered: Any) -> None:
         """Removes the hooks that the commit says were removed."""
         self._awaited, self._before_loop = {}, len(self._entries)
+        self._lasting = set(filter(_is_registered, self._handles))
+        self._new_methods = [
+            f"{self._state.path_of(owner)}.{name}"
+            for owner, first in self._first_methods
+            if isinstance(owner, torch.nn.Module)
+            for name, each in kinds.methods_of(owner).items()
+            if each is not first.get(name) and getattr(type(owner), name, None)
+        ]
         entries = self._named_entries()
+        present = {*entries, *self._new_methods}
         for name, (is_registered, is_trains) in (_values.loads(registered) if registered else {}).items():
             if name in entries and not is_registered:
                 entries[name].table.pop(entries[name].number, None)
-            elif name not in entries and is_registered and is_trains and not (self._is_anothers or self._is_resized):
+            elif name not in present and is_registered and is_trains and not self.may_differ():
                 raise RuntimeError(_MISSING.format(name))
 
     def end_loop(self) -> None:
@@ -185,24 +203,28 @@ class Hooks:
         entries = enumerate(self._named_entries().items())
         return _values.dumps(
             {name: (each.number in each.table, at >= self._before_train) for at, (name, each) in entries}
+            | dict.fromkeys(self._new_methods, (True, True))
         )
 
     def drop_later(self) -> None:
-        """Leaves the hooks as a replacement has them: without those of `train`, and with those that it has removed."""
+        """Leaves hooks and methods as a replacement has them: without those of `train`, and with those it removed."""
         for handle in self._handles:
             handle.remove()
         for _, table in self._tables():
-            for number in [each for each in table if each >= self._first_later_handle]:
-                del table[number]
+            table.clear()
         for table, first in self._first_tables:
             table.clear()
             table.update(first)
+        for owner, methods in self._first_methods:
+            for name in kinds.methods_of(owner):
+                del vars(owner)[name]
+            vars(owner).update(methods)
         for module, cls, members in self._first_classes:
             module.__class__ = cls
             for name in members.keys() - vars(cls).keys():
                 setattr(cls, name, members[name])
         del self._entries[self._before_train :]
-        self._before_loop = None
+        self._before_loop, self._lasting, self._new_methods = None, set(), []
 
     def _enter(self, owner: Any, hook: Any, table: dict[int, Any], number: int) -> None:
         if not is_of_a_framework(hook):
@@ -257,11 +279,14 @@ class Hooks:
         return [(_next_name(self._counts, each.variable.name), each) for each in self._kept.values()]
 
     def _forget_removed(self) -> None:
-        if all(map(_is_registered, self._handles)):
+        def stays(handle: Any) -> bool:
+            return handle in self._lasting or _is_registered(handle)
+
+        if all(map(stays, self._handles)):
             return
-        self._handles = list(filter(_is_registered, self._handles))
+        self._handles = list(filter(stays, self._handles))
         for identity, each in list(self._kept.items()):
-            each.handles = list(filter(_is_registered, each.handles))
+            each.handles = list(filter(stays, each.handles))
             if not each.handles:
                 del self._kept[identity]
                 self._counts[each.variable.name] -= 1

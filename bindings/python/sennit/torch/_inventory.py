@@ -24,6 +24,7 @@ from .._hash_tables import check_for_set
 from . import _kinds as kinds
 from ._frozen_sets import remake_frozen_sets_in
 from ._shared_memory import Link, links_among, relinked
+from ._sharing import Sharing
 from ._storages import StorageReader, StorageWriter, View
 
 _ADOPTED = "+"  # Begins the path of adopted data, which is made anew where a rank lacks it.
@@ -90,13 +91,15 @@ class Inventory:
 
         return {name: each for name, each in self.root.items() if is_data(each) and not kinds.is_tied(each)}
 
-    def adopt(self, packed: Any) -> None:
+    def adopt(self, packed: Any, only_trained: bool = False) -> None:
         """Adopts what is new in the state, or with a commit to go back to, as much of that as the commit names."""
         paths = self._paths_for(found := self._walk(None))
         named = None if packed is None else set(_values.loads(_values.loads(packed)[0]))
         for each in found:
             is_data = isinstance(each.kind, (kinds.Container, kinds.Dense, kinds.Generator)) and _is_original(each)
             if id(each.value) in self._paths or kinds.is_tied(each.value):
+                continue
+            if only_trained and not (each.is_held or _is_trained(each.value)):
                 continue
             path = paths.get(id(each.value), _ADOPTED + each.path if is_data else None)
             if path and (named is None or path in named):
@@ -120,15 +123,21 @@ class Inventory:
         """Those of these classes, by their paths."""
         return {path: each for path, each in self._originals.items() if isinstance(each, classes)}
 
+    def targets(self, *classes: type) -> dict[str, Any]:
+        """Like `originals`, but with the adopted objects that stand for some of those in this call."""
+        return {path: self.original_at(path) for path in self.originals(*classes)}
+
     def pack(
         self,
         storages: StorageWriter,
         extra: Any = None,
         others: Iterable[Inventory] = (),
         check: Callable[[str, Any], None] | None = None,
+        listing: list[tuple[Any, str | None]] | None = None,
     ) -> bytearray:
         """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it.
-        `check` is shown each object, after its path."""
+        `check` is shown each object, after its path. `listing` gets each entry's object, and the path of the one that
+        it is restored into."""
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
         paths = self._paths_for(found)
@@ -139,6 +148,8 @@ class Inventory:
         if check:
             for each in listed:
                 check(each.path, each.value)
+        if listing is not None:
+            listing += ((each.value, paths.get(id(each.value))) for each in listed)
         apart = {id(each.value): number for number, each in enumerate(listed)}
         index = _values.dumps([paths.get(id(each.value)) for each in listed])
         data = _values.dumps((entries, extra), self.allow_pickle, kinds.to_plain, apart)
@@ -157,15 +168,20 @@ class Inventory:
         is_anothers: bool = False,
         only_trained: bool = False,
         made: dict[int, Any] | None = None,
+        sharing: Sharing | None = None,
+        is_repeated: bool = False,
     ) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
         `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers.
-        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit."""
+        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit.
+        That one `is_repeated`."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
         adopted = set(map(id, self._adopted.values()))  # Those stand for other entries.
         kept = {at: each for at, each in (made or {}).items() if id(each) not in adopted}
-        owns = [self._original_at(path) if path else kept.get(at) for at, path in enumerate(paths)]
+        owns = [self.original_at(path) if path else kept.get(at) for at, path in enumerate(paths)]
+        if sharing:
+            sharing.offer(owns, self.restores)
         objects = [object() if own is None else own for own in owns]
 
         spared = {at for at, each in enumerate(objects) if only_trained and id(each) in self._untrained}
@@ -186,6 +202,7 @@ class Inventory:
 
         make_missing(entries := read()[0], are_composite=False)
         _fill([(objects[number], saved) for number, kind, saved in entries if kind is kinds.DENSE], buffers)
+        _keep_read_only({number: saved for number, kind, saved in entries if kind is kinds.ARRAY}, owns, objects)
         for view, owner, *place in links:
             objects[view] = relinked(Link(objects[view], objects[owner], *place))
         if self.is_older:
@@ -201,10 +218,12 @@ class Inventory:
                 kind.put(objects[number], saved)
         holders = [(objects[number], kind, saved) for number, kind, saved in entries if isinstance(kind, kinds.Holder)]
         for own, kind, saved in holders:
-            kind.give_back(own, saved)
+            kind.give_back(own, saved, is_repeated and id(own) in self._untrained)
         for own, kind, saved in holders:
             if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
                 kind.put(own, saved)
+        if sharing:
+            sharing.note(objects)
         if made is not None:
             outside = {id(each.value) for each in self._walk(None, skips=_is_program_made)}
             made.update((at, each) for at, each in enumerate(objects) if id(each) in outside)
@@ -249,7 +268,7 @@ class Inventory:
         is_pickled = kind is kinds.OPAQUE and self.allow_pickle and kinds.is_pickled_by_value(value)
         return kinds.PICKLED if is_pickled else kind
 
-    def _original_at(self, path: str) -> Any:
+    def original_at(self, path: str) -> Any:
         return self._adopted.get(path, self._originals.get(path))
 
     def _fits(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
@@ -309,7 +328,8 @@ class Inventory:
             may_be_named = has_fixed_place and not found.is_held and type(found.value) in _PLAIN_CONTAINERS
             # `pickle` would call that while the object is still empty.
             has_getattr = found.kind is kinds.PICKLED and hasattr(type(found.value), "__getattr__")
-            return has_tensors or may_be_named or has_getattr or type(found.value) is set
+            has_layout = found.kind is kinds.ARRAY and kinds.ARRAY.has_own_layout(found.value)
+            return has_tensors or may_be_named or has_getattr or has_layout or type(found.value) is set
         if found.kind is kinds.OPAQUE:
             return not (self.allow_pickle and found.contents.is_picklable)
         return found.kind is not kinds.FROZEN
@@ -361,7 +381,7 @@ class SideInventory(Inventory):
     def _kind_of(self, value: Any) -> kinds.Kind | None:
         return kinds.FOREIGN if self._is_foreign(value) else kinds.kind_of(value)
 
-    def _original_at(self, path: str) -> Any:
+    def original_at(self, path: str) -> Any:
         return self._originals.get(path, self._state._originals.get(path))
 
     def _paths_for(self, found: list[_Found]) -> dict[int, str]:
@@ -447,6 +467,16 @@ def _mark_of(found: _Found, paths: dict[int, str]) -> Any:
     parts = found.contents.parts if found.kind is kinds.OPAQUE else ()
     # A part that is no original cannot be put back into it, and so is never the same.
     return found.kind.mark(found.value, found.contents), [paths.get(id(part)) or object() for part in parts]
+
+
+def _keep_read_only(arrays: dict[int, Any], owns: list[Any], objects: list[Any]) -> None:
+    """A read-only array cannot be filled. It stays if it is a constant, or a view of something that is restored."""
+    if read_only := [at for at in arrays if type(owns[at]) is np.ndarray and not owns[at].flags.writeable]:
+        for number, saved in arrays.items():
+            kinds.ARRAY.fill(objects[number], saved)
+        for number in read_only:
+            if kinds.ARRAY.is_unchanged(owns[number], arrays[number]):
+                objects[number] = owns[number]
 
 
 def _fill(tensors: list[tuple[torch.Tensor, Any]], buffers: Mapping[str, Any]) -> None:

@@ -22,6 +22,7 @@ import torch
 from .. import _values
 from .._hash_tables import check_for_dict, lasting_order
 from ._state import State
+from ._storages import bytes_from
 
 Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 
@@ -29,9 +30,10 @@ _NAMED = (torch.dtype, torch.layout, torch.memory_format, torch.qscheme)
 LEAVES = frozenset({type(None), bool, int, float, str, bytes, torch.device, torch.Size, *_NAMED})
 SCHEDULER: Any = getattr(torch.optim.lr_scheduler, "LRScheduler", torch.optim.lr_scheduler._LRScheduler)
 SCALER: Any = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)
-_HOOK_TABLES = {name for name in vars(torch.nn.Module()) if "hook" in name} | {
+_HOOK_ATTRIBUTES = {name for name in vars(torch.nn.Module()) if "hook" in name} | {
     f"_optimizer_{call}_{when}_hooks" for call in ("step", "state_dict", "load_state_dict") for when in ("pre", "post")
 }
+HOOK_TABLES = *sorted(_HOOK_ATTRIBUTES), "_post_accumulate_grad_hooks"
 
 
 def to_plain(value: Any) -> tuple[str, Any] | None:
@@ -176,14 +178,66 @@ class Record(Container):
 
 
 class Array(Container):
+    """One that `has_own_layout` is saved as its elements, its strides and whether it is writable."""
+
     def parts(self, contents: Any) -> Parts:
         return enumerate(contents.flat) if contents.dtype == object else ()
 
+    def has_own_layout(self, array: Any) -> bool:
+        """Whether it would lose some of that as plain data. The strides decide on the order of a sum's additions."""
+        return not (array.dtype.hasobject or (array.flags.forc and array.flags.writeable))
+
+    def saved(self, contents: Any) -> Any:
+        if not self.has_own_layout(contents):
+            return copy.copy(contents)
+        return copy.copy(contents), _narrowed_strides(contents), contents.flags.writeable
+
+    def make(self, saved: Any) -> Any:
+        if type(saved) is not tuple:
+            return saved
+        elements, strides, _ = saved
+        if elements.dtype.hasobject:
+            raise ValueError("another rank has sent an array that cannot exist")
+        reaches = [max(length - 1, 0) * stride for length, stride in zip(elements.shape, strides)]
+        memory = np.empty(sum(map(abs, reaches)) + elements.itemsize, np.uint8)
+        array: Any = np.ndarray(elements.shape, elements.dtype, memory, -sum(min(at, 0) for at in reaches), strides)
+        self.fill(array, saved)
+        return array
+
     def fits(self, own: Any, saved: Any) -> bool:
-        return bool((own.dtype, own.shape) == (saved.dtype, saved.shape) and own.flags.writeable)
+        elements = self._elements_of(saved)
+        return bool((own.dtype, own.shape) == (elements.dtype, elements.shape) and own.flags.writeable)
+
+    def is_unchanged(self, own: Any, saved: Any) -> bool:
+        """Whether a read-only array is as it was saved."""
+        if type(saved) is not tuple or saved[2]:
+            return False
+        return bool((own.dtype, own.shape, own.tobytes()) == (saved[0].dtype, saved[0].shape, saved[0].tobytes()))
+
+    def fill(self, own: Any, saved: Any) -> None:
+        if own.flags.writeable:
+            own[...] = self._elements_of(saved)
 
     def put(self, own: Any, saved: Any) -> None:
-        own[...] = saved
+        self.fill(own, saved)
+        if type(saved) is tuple and not saved[2]:
+            own.flags.writeable = False
+
+    def _elements_of(self, saved: Any) -> Any:
+        return saved[0] if type(saved) is tuple else saved
+
+
+def _narrowed_strides(array: Any) -> tuple[int, ...]:
+    """Each gap keeps at most one element's width, so that a column does not come back as large as its table."""
+    strides, size = list(array.strides), array.itemsize
+    extent = old_end = new_end = size  # The bytes that the axes so far cover, and the strides that would continue them.
+    for stride, axis in sorted((abs(each), at) for at, each in enumerate(strides) if each and array.shape[at] > 1):
+        if stride < extent or not size:
+            return tuple(array.strides)  # Its elements may overlap.
+        narrowed = new_end + (0 if stride == old_end else (stride - old_end - 1) % size + 1)
+        strides[axis], length = narrowed if strides[axis] > 0 else -narrowed, array.shape[axis]
+        extent, old_end, new_end = extent + stride * (length - 1), stride * length, narrowed * length
+    return tuple(strides)
 
 
 class Generator(Kind):
@@ -312,12 +366,26 @@ class Holder(Kind):
     def lent(self, contents: Any) -> Any:
         return contents[1]
 
-    def give_back(self, own: Any, saved: Any) -> None:
-        """Follows the `put` of all objects."""
-        own.load_state_dict(*saved[1])
+    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
+        """Follows the `put` of all objects. A needless load could replace the tensors that `train` has named."""
+        if not (has_had_it and _digest_of(own.state_dict()) == _digest_of(*saved[1])):
+            own.load_state_dict(*saved[1])
         for each in own, *getattr(own, "__dict__", {}).values():
             if isinstance(each, SCALER) and each.is_enabled():
                 each._per_optimizer_states.clear()  # How far the interrupted step had come.
+
+
+def _digest_of(state_dict: Any) -> Any:
+    def describe(value: Any) -> Any:
+        if kind_of(value) is not DENSE:
+            return to_plain(value) or id(value)
+        elements = torch.empty(value.shape, dtype=value.dtype).copy_(value.detach())
+        return str(value.dtype), tuple(value.shape), value.numel() and hashlib.sha256(bytes_from(elements)).hexdigest()
+
+    try:
+        return _values.dumps(state_dict, to_plain=describe)
+    except (TypeError, ValueError, Refusal):
+        return object()
 
 
 class Attributes(Holder):
@@ -331,7 +399,7 @@ class Attributes(Holder):
     def put(self, own: Any, saved: Any) -> None:
         _set_attributes(own, saved[0])
 
-    def give_back(self, own: Any, saved: Any) -> None:
+    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
         if saved[1]:
             own.set_extra_state(*saved[1])
 
@@ -359,7 +427,7 @@ class Script(Holder):
             if not isinstance(value, torch.nn.Module):
                 own._c.setattr(name, value)
 
-    def give_back(self, own: Any, saved: Any) -> None:
+    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
         pass
 
 
@@ -536,14 +604,24 @@ def _attributes_of(value: Any) -> dict[str, Any]:
         return {"_modules": value._modules}
     attributes = {}
     for name, held in vars(value).items():
-        if name in _HOOK_TABLES or name.startswith("__composable_api"):
+        if name in _HOOK_ATTRIBUTES or name.startswith("__composable_api"):
             continue
         if type(held) not in LEAVES and kind_of(held) is OPAQUE:
-            is_method = callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(value), name, None)))
-            if is_method or _has_extra_state(value) or _is_resource(held):
+            if _is_method(value, name, held) or _has_extra_state(value) or _is_resource(held):
                 continue
         attributes[name] = held
     return attributes
+
+
+def _is_method(owner: Any, name: str, held: Any) -> bool:
+    return callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(owner), name, None)))
+
+
+def methods_of(owner: Any) -> dict[str, Any]:
+    """The attributes that stand in for methods of its class. No commit holds them."""
+    return {
+        name: each for name, each in vars(owner).items() if _is_method(owner, name, each) and kind_of(each) is OPAQUE
+    }
 
 
 def _set_attributes(own: Any, attributes: dict[str, Any]) -> None:
@@ -561,7 +639,7 @@ def parametrized_in(owner: Any) -> list[str]:
 
 def hook_tables_of(value: Any) -> list[dict[int, Any]]:
     """Those of a tensor, a module or an optimizer. Their keys are the numbers of the hooks' handles."""
-    tables = (getattr(value, name, None) for name in (*sorted(_HOOK_TABLES), "_post_accumulate_grad_hooks"))
+    tables = (getattr(value, name, None) for name in HOOK_TABLES)
     return [each for each in tables if isinstance(each, dict)]
 
 

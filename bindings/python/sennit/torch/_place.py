@@ -9,6 +9,7 @@ import sys
 import threading
 import traceback
 import types
+from collections.abc import Iterable
 from typing import Any
 
 from ._state import Loop
@@ -17,10 +18,11 @@ _ELSEWHERE = """the state's loop is asked for its rounds by `next`, in several p
 commit could come amid a step. Use the loop in one `for`, and tell by the step when to update. To load ahead, give \
 `state.batches` some `num_workers`"""
 
-_ZIPPED = """`zip` takes a round's data before it asks the state's loop, which commits, so a failure would lose them. \
+_ZIPPED = """`{0}` takes a round's data before it asks the state's loop, which commits, so a failure would lose them. \
 Put the loop first, as in `zip(state.steps(count), stream)`"""
 
-_WRAPPERS = enumerate, itertools.islice, filter, map, tuple  # A map keeps its iterators in a tuple.
+_COMBINERS = zip, map, itertools.zip_longest  # Each keeps its iterators in a tuple, and asks them in turn.
+_WITHOUT_EFFECTS = tuple(type(iter(each)) for each in ([], (), range(0)))
 _STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
 
 
@@ -29,26 +31,25 @@ def _frames_of_program() -> list[types.FrameType]:
     return [each for each in frames if each.f_globals.get("__package__") != __package__]
 
 
-def require_first_in_zip(holders: list[Any]) -> None:
-    """Call while the loop is asked for a round. Any of the state's holders may be a stream."""
+def require_first_in_zip() -> None:
+    """Whatever is asked before the loop runs before its commit. Call while the loop is asked for a round."""
     frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
 
-    def leads_here(iterator: Any) -> bool:
-        iterator = iterator.rounds if type(iterator) is Loop else iterator
-        if isinstance(iterator, types.GeneratorType):
-            return iterator.gi_frame in frames
-        return type(iterator) in _WRAPPERS and any(map(leads_here, gc.get_referents(iterator)))
+    def leads_here(iterators: Iterable[Any]) -> bool:
+        seen, unread = set(), list(iterators)
+        while unread:
+            if (cls := type(each := unread.pop())) is types.GeneratorType:
+                if each.gi_frame in frames:
+                    return True
+            elif (cls is tuple or hasattr(cls, "__next__")) and id(each) not in seen:
+                seen.add(id(each))
+                unread += [each.rounds] if cls is Loop else gc.get_referents(each)
+        return False
 
-    def reads_state(iterator: Any) -> bool:
-        if type(iterator) in _WRAPPERS:
-            return any(map(reads_state, gc.get_referents(iterator)))
-        frame = iterator.gi_frame if isinstance(iterator, types.GeneratorType) else None
-        named = frame.f_locals if frame else getattr(iterator, "__dict__", {})
-        return not set(map(id, holders)).isdisjoint(map(id, (iterator, *named.values())))
-
-    for iterators in (each.__reduce__()[1] for each in gc.get_objects() if type(each) is zip):
-        if any(leads_here(each) and any(map(reads_state, iterators[:at])) for at, each in enumerate(iterators)):
-            raise TypeError(_ZIPPED)
+    for combiner in (each for each in gc.get_objects() if type(each) in _COMBINERS):
+        iterators = next(each for each in gc.get_referents(combiner) if type(each) is tuple)
+        if leads_here(list(itertools.dropwhile(lambda each: type(each) in _WITHOUT_EFFECTS, iterators))[1:]):
+            raise TypeError(_ZIPPED.format(type(combiner).__name__))
 
 
 class Place:

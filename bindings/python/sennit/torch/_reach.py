@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import gc
 import types
 import zlib
@@ -9,6 +10,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.data import Dataset
 
 from . import _kinds as kinds
 from ._generators import global_generators
@@ -37,9 +39,10 @@ class Reach:
                 seen[id(value)] = value
                 if issubclass(cls, (State, types.ModuleType)):
                     scopes += [value] if issubclass(cls, State) or not is_of_a_library(value) else []
+                    unread.append(cls)  # A subclass of `State` may have methods and properties.
                 else:
                     self._objects += [value] if _memory_of(value) in wanted or cls in kinds.GENERATOR_CLASSES else []
-                    unread += self._referents_of(value)
+                    unread += _referents_of(value, self._names)
             if not unread:
                 named = (vars(scope).get(name) for scope in scopes for name in self._names)
                 unread += (each for each in named if type(each) not in kinds.LEAVES and id(each) not in seen)
@@ -62,11 +65,63 @@ class Reach:
                 unread += found.parts
         return [*marks, *map(zlib.crc32, storages.buffers().values())]
 
-    def _referents_of(self, value: Any) -> list[Any]:
-        if (cls := type(value)) is types.FunctionType:
-            names = set() if is_library(value.__globals__.get("__name__", "")) else names_in(value)
-            self._names |= names
-            return [*kinds.kept_by(value), *vars(value).values(), *map(value.__globals__.get, names)]
-        if issubclass(cls, type):
-            return [] if is_of_a_library(value) else [*vars(value).values(), *value.__bases__]
-        return [value.base] if issubclass(cls, np.ndarray) else gc.get_referents(value)
+
+class Variables:
+    """Those of the roots and of all that they refer to: attributes, closures and the globals that the program's code
+    names. The program may copy a value of the state into one. In containers it follows only data sets and what can be
+    called, since the rest may be millions of samples."""
+
+    def __init__(self, roots: list[Any]):
+        self._names: set[str] = set()
+        seen, unread = {}, list(roots)
+        while unread:
+            cls = type(value := unread.pop())
+            if cls in kinds.LEAVES or id(value) in seen or issubclass(cls, State):
+                continue
+            if issubclass(cls, (type, types.ModuleType)) and is_of_a_library(value):
+                continue
+            seen[id(value)] = value
+            if issubclass(cls, (list, tuple, dict)):
+                unread += (each for each in gc.get_referents(value) if callable(each) or Dataset in type(each).__mro__)
+            elif issubclass(cls, (type, types.FunctionType, types.MethodType, functools.partial, property)):
+                unread += _referents_of(value, self._names)
+            elif not issubclass(cls, types.ModuleType):
+                unread += cls, *_attributes_of(value).values()
+        self._owners = list(seen.values())
+        self._first = self._values()
+
+    def have_changed(self) -> bool:
+        now = self._values()
+        return len(now) != len(self._first) or not all(
+            one is other or (type(one) is type(other) and type(one) in kinds.LEAVES and one == other)
+            for one, other in zip(now, self._first)
+        )
+
+    def _values(self) -> list[Any]:
+        values: list[Any] = []
+        for owner in self._owners:
+            if type(owner) is types.FunctionType:
+                values += _referents_of(owner, set())
+            else:
+                reads_all = callable(owner) and is_of_a_library(owner)  # The names in a library's code are not known.
+                values += (each for name, each in _attributes_of(owner).items() if reads_all or name in self._names)
+        return values
+
+
+def _attributes_of(value: Any) -> dict[str, Any]:
+    """It runs none of the object's code."""
+    try:
+        return dict(object.__getattribute__(value, "__dict__"))
+    except (AttributeError, TypeError):
+        return {}
+
+
+def _referents_of(value: Any, all_names: set[str]) -> list[Any]:
+    """It adds the names in a function of the program to `all_names`."""
+    if (cls := type(value)) is types.FunctionType:
+        names = set() if is_library(value.__globals__.get("__name__", "")) else names_in(value)
+        all_names |= names
+        return [*kinds.kept_by(value), *vars(value).values(), *map(value.__globals__.get, sorted(names))]
+    if issubclass(cls, type):
+        return [] if is_of_a_library(value) else [*vars(value).values(), *value.__bases__]
+    return [value.base] if issubclass(cls, np.ndarray) else gc.get_referents(value)

@@ -59,6 +59,10 @@ def _overlap(one: Any, other: Any) -> bool:
     return bool(np.shares_memory(one, other)) if len(arrays) == 2 else bool(arrays)
 
 
+def _is_read_only(value: Any) -> bool:
+    return isinstance(value, np.ndarray) and not value.flags.writeable
+
+
 def links_among(values: list[Any], is_original: Callable[[Any], bool]) -> Iterator[Link]:
     """A link without an owner stands for sharing that could not be restored."""
     for group in _groups(values) if any(isinstance(each, np.ndarray) for each in values) else ():
@@ -67,6 +71,7 @@ def links_among(values: list[Any], is_original: Callable[[Any], bool]) -> Iterat
             continue
         whole = group[0].first, max(each.end for each in group)
         candidates = [each for each in group if is_original(each.value)] or later  # An original stays where it is.
+        candidates = sorted(candidates, key=lambda each: _is_read_only(each.value))
         if owner := next((each for each in candidates if each.is_contiguous and each[:2] == whole), None):
             for each in later:
                 if each is not owner:

@@ -30,6 +30,10 @@ class Keeper:
         """Returns a function whose value changes with whatever these objects can read of the state."""
         return tuple
 
+    def watch_variables(self, readers: list[Any]) -> Callable[[], bool]:
+        """Returns a function that tells whether a variable of these objects has got another value since."""
+        return bool
+
     def restore(self, made_by_train: dict[str, Any]) -> None:
         pass
 
@@ -144,7 +148,7 @@ class State:
             while epochs is None or self.epoch < epochs:
                 keeper = self._keeper
                 keeper.plan = keeper.plan if self.sample and keeper.plan else dealer.plan_for(self.epoch)
-                rest = dealer.rest_of_epoch(self.epoch, self.sample, keeper.plan, loader_options, keeper.watch)
+                rest = dealer.rest_of_epoch(self.epoch, self.sample, keeper.plan, loader_options, keeper)
                 for batch, sample, left in rest:
                     epoch = self.epoch + batch.ends_epoch
                     yield from self._round(batch, step=self.step + 1, epoch=epoch, sample=sample)
@@ -179,9 +183,7 @@ class State:
             sample = sample_in(own, dealer, self._keeper.older_ranks or dealer.ranks)
             own["sample"] = len(dealer.dataset) if sample is None else sample
             if is_committed and sample is None:
-                batch, *_ = next(
-                    dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper.watch)
-                )
+                batch, *_ = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper))
                 end: Any = EndOfEpoch(self._keeper.reload, self._keeper.originals)
                 with end.round():
                     yield batch._replace(begins_epoch=False, ends_epoch=end)

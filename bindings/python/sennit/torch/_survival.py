@@ -133,6 +133,7 @@ def survive(
         sends_ahead.pop(job, None)
         if dist.is_initialized():
             dist.destroy_process_group()
+        wrappers.retire()
         gc.collect()  # The old DistributedDataParallel's buckets are as large as the model.
         hooks.drop_later()
         accumulators.drop_hooks_of_train(wrappers.reducers)

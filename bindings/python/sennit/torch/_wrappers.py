@@ -12,10 +12,13 @@ import contextlib
 import functools
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
+
+_RETIRED = """this DistributedDataParallel is from before a failure, and its process group is gone. `train` must make \
+a new one in each of its calls"""
 
 
 class Record(NamedTuple):
@@ -78,6 +81,7 @@ class Wrappers:
 
         @functools.wraps(original)
         def construct(wrapper: Any, module: torch.nn.Module, *arguments: Any, **keywords: Any) -> None:
+            module = _without_retired(module)
             kept, parameters = self._take_unchanged(module.buffers()), self._take_unchanged(module.parameters())
             # Only a gradient that is there now is moved into its bucket.
             is_due = self.awaits_commit and keywords.get("gradient_as_bucket_view")
@@ -121,6 +125,11 @@ class Wrappers:
         with replaced(DistributedDataParallel, "__init__", construct):
             with replaced(DistributedDataParallel, "register_comm_hook", register_hook):
                 yield
+
+    def retire(self) -> None:
+        """Follows a failure. A wrapper that the program has kept would go on, but reduce no gradient."""
+        for wrapper in list(self._makings):
+            vars(wrapper).update(forward=_refuse_retired, reducer=None, logger=None)
 
     def records(self) -> tuple[Record, ...]:
         records = list(self._awaited.values())
@@ -200,6 +209,19 @@ class Wrappers:
                     gradient, parameter.grad = parameter.grad, None
                     parameter.backward(torch.zeros_like(parameter))  # Only this makes the reducer count it as used.
                     parameter.grad = gradient
+
+
+def _refuse_retired(*_: Any, **__: Any) -> NoReturn:
+    raise RuntimeError(_RETIRED)
+
+
+def _without_retired(module: Any) -> Any:
+    """With `model = DistributedDataParallel(model)`, a survivor wraps its old wrapper, which a replacement lacks."""
+    retired = [each for each in module.modules() if vars(each).get("forward") is _refuse_retired]
+    for each in retired:
+        if each is not module:
+            each.forward = each.module.__call__
+    return module.module if module in retired else module
 
 
 def _layout_of(parameters: list[torch.Tensor]) -> list[Any]:

@@ -8,8 +8,10 @@ import copy
 import os
 import random
 import time
+import types
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -115,19 +117,41 @@ def casting() -> None:
     run(train, plain=torch.optim.SGD(model.parameters(), 0.1))
 
 
+class Herald:
+    """Leaves a file when rank 0 has packed the state for a commit. What `state.restore` adds is packed last."""
+
+    def __init__(self, state: State):
+        self.state = state
+
+    def state_dict(self) -> dict[str, Any]:
+        if rank == 0:
+            Path(f"{trial.marks}.packed.{self.state.step}").touch()
+        return {}
+
+    def load_state_dict(self, _: Any) -> None:
+        pass
+
+    def await_commit(self, step: int) -> None:
+        while not Path(f"{trial.marks}.packed.{step}").exists():
+            time.sleep(0.01)
+
+
 def overlapping() -> None:
     """Rank 1 is late, so that what rank 0 has started is still pending as it comes to the commit."""
 
     def train(state: State) -> None:
         work, group, pool = None, dist.new_group(), ThreadPoolExecutor(1)
+        state.restore(herald=(herald := Herald(state)))
         for step in state.steps(10):
             strike(state)
             if has("thread") and step == 8 + rank:
                 pool.submit(dist.barrier, group)
             if work:
                 work.wait()
-            learn(model, torch.randn(6, 8) + (pending := torch.from_numpy(state.pending)))
+            learn(model, torch.randn(6, 8) + (pending := torch.as_tensor(state.pending)).view(8, -1).mean(1))
             pending.normal_()
+            if rank == 1 and step == 6 and (has("sum") or has("message")):
+                herald.await_commit(7)
             time.sleep(0.05 * rank)
             if has("message"):
                 work = dist.isend(pending, 0) if rank else dist.irecv(pending, 1)
@@ -137,7 +161,119 @@ def overlapping() -> None:
             work.wait()
         pool.shutdown()
 
-    run(train, pending=torch.zeros(8).numpy().copy())
+    run(train, pending=torch.zeros(1 << 22) if has("large") else torch.zeros(8).numpy().copy())
+
+
+def keeping() -> None:
+    """The wrapper outlives the call of `train` that has made it."""
+    kept: nn.Module = model
+    if has("itself") or has("nested"):
+        model.append(nn.BatchNorm1d(8))
+    graph = model(data) if has("graph") else None
+
+    def train(state: State) -> bool:
+        nonlocal kept
+        if kept is model or not has("once"):
+            kept = DistributedDataParallel(kept if has("itself") else nn.Sequential(kept) if has("nested") else model)
+        for _ in state.steps(10):
+            strike(state)
+            learn(kept, torch.randn(6, 8))
+        return graph is None
+
+    run(train, {"wait_for_replacements": 0} if has("shrink") else None)
+
+
+def patching() -> None:
+    def add_noise() -> None:
+        forward, step = model[0].forward, optimizer.step
+        model[0].forward = lambda inputs: forward(inputs) + 0.1 * torch.randn(8)
+        optimizer.step = lambda: (step(), model[0].bias.data.mul_(0.9))
+
+    def train(state: State) -> None:
+        if has("in_train"):
+            add_noise()
+        ddp = DistributedDataParallel(model)
+        for _ in state.steps(30):
+            strike(state)
+            learn(ddp, torch.randn(6, 8))
+
+    if not has("in_train"):
+        add_noise()
+    run(train)
+
+
+def tuning() -> None:
+    """The model gets a new head, and `train` makes the optimizer. In the control, `State` lacks the model too."""
+
+    def train(state: State) -> Any:
+        if not has("in_round") and not (has("first_call") and state.step):
+            model[2] = nn.Linear(8, 8)
+        head, learner = model[2], torch.optim.Adam(model.parameters(), 0.01)
+        state.restore(learner=learner, **{} if trial.words[1:] else {"model": model})
+        ddp = DistributedDataParallel(model)
+        for step in state.steps(30):
+            if has("in_round") and step == 4:
+                model[2] = nn.Linear(8, 8)
+                learner.add_param_group({"params": model[2].parameters()})
+                ddp = DistributedDataParallel(model)
+            strike(state)
+            learn(ddp, torch.randn(6, 8), learner)
+        return has("in_round") or head is model[2], [each.sum().item() for each in model.parameters()]
+
+    trial.run(train, **{"model": model} if trial.words[1:] else {})
+
+
+class Average:
+    def __init__(self) -> None:
+        self.shadow = [each.detach().clone() for each in model.parameters()]
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"shadow": self.shadow}
+
+    def load_state_dict(self, saved: dict[str, Any]) -> None:
+        self.shadow = copy.deepcopy(saved["shadow"])
+
+
+def averaging() -> None:
+    def train(state: State) -> float:
+        ddp, named = DistributedDataParallel(model), list(state.average.shadow)
+        if has("changed"):
+            named[0].zero_()
+        for _ in state.steps(30):
+            strike(state)
+            learn(ddp, torch.randn(6, 8))
+            for shadow, parameter in zip(named if has("named") else state.average.shadow, model.parameters()):
+                shadow.lerp_(parameter.data, 0.1)
+        return sum(each.sum().item() for each in state.average.shadow)
+
+    run(train, average=Average())
+
+
+def appending() -> None:
+    def train(state: State) -> list[int]:
+        ddp = DistributedDataParallel(model)
+        state.runs.append(history := [])
+        for step in state.steps(30):
+            strike(state)
+            learn(ddp, torch.randn(6, 8))
+            (history if has("named") else state.runs[-1]).append(step)
+        return list(map(len, state.runs))
+
+    run(train, runs=[])
+
+
+def splitting() -> None:
+    def train(state: State) -> None:
+        torch.manual_seed(0)
+        if state.step == 0 or not has("first_call"):
+            model(next(iter(torch.utils.data.DataLoader(data, 4))))
+        training, _ = torch.utils.data.random_split(data, [32, 8])
+        ddp = DistributedDataParallel(model)
+        for batch in state.batches(training, 4, epochs=3):
+            strike(state)
+            learn(ddp, batch.data)
+
+    run(train)
 
 
 def sharding() -> None:
@@ -243,6 +379,40 @@ def augmenting() -> None:
             learn(ddp, batch.data)
 
     run(train)
+
+
+def copying() -> None:
+    """The loop copies a value of the state to where the data set reads it. The control has no workers."""
+
+    def train(state: State) -> None:
+        class Scaled:
+            scale: Any = 1.0
+
+            def __len__(self) -> int:
+                return 40
+
+            def __getitem__(self, index: int) -> Tensor:
+                return data[index] * self.scale * settings.scale * (asked.scale if asked else scale)
+
+        def publish() -> None:
+            nonlocal scale
+            if has("closure"):
+                scale = state.factor
+            elif not asked:
+                (settings if has("settings") else dataset).scale = state.factor.item()
+
+        dataset, settings, scale = Scaled(), types.SimpleNamespace(scale=1.0), 1.0
+        ddp, subset = DistributedDataParallel(model), torch.utils.data.Subset(dataset, range(40))
+        asked = state if has("property") else None
+        publish()
+        for batch in state.batches(subset, 4, epochs=3, num_workers=len(trial.words) - 1):
+            strike(state)
+            learn(ddp, batch.data)
+            state.factor = state.factor * 0.9
+            publish()
+
+    State.scale = property(lambda state: state.factor)
+    run(train, factor=torch.ones(()))
 
 
 def labelling() -> None:

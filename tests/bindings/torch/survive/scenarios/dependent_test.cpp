@@ -22,13 +22,42 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
                                 control)};
 }
 
+Scenario still_open(const char* reason, Scenario row) {
+  row.open = reason;
+  return row;
+}
+
 const Scenarios kTable{
+    exact("survive_wraps_forward_twice", "patching", {"patching+in_train"}),
+    exact("survive_splits_restored_optimizer_from_model", "tuning",
+          {"tuning+before_loop", "tuning+in_round", "tuning+first_call"}),
+    exact("survive_detaches_holders_tensors", "averaging", {"averaging+named"}),
+    still_open(
+        "The loop must load the object again, which replaces its tensors",
+        exact("survive_detaches_changed_holders_tensors", "averaging+changed", {"averaging+changed+named"}, {kDebian})),
+    still_open("A later call's list lies at another place than the commit's",
+               exact("survive_detaches_list_added_before_loop", "appending", {"appending+named"}, {kDebian})),
+    still_open("A later call leaves out a draw, and so splits the data otherwise",
+               exact("survive_setup_draws_other_numbers", "splitting", {"splitting+first_call"}, {kDebian})),
     exact("survive_wraps_model_as_frozen_at_commit", "thawing", {"thawing+late", "gan", "wrapping_again"}),
     exact("survive_never_reduces_new_parameters", "renewing", {"renewing+head", "renewing+model"}),
     exact("survive_forgets_wrapper_settings", "renewing", {"renewing+switches", "renewing+options"}),
     exact("survive_stops_reducing_after_cast", "casting", {"casting+double"}),
     exact("survive_commits_amid_async_collective", "overlapping",
-          {"overlapping+sum", "overlapping+message", "overlapping+thread"}),
+          {"overlapping+sum", "overlapping+sum+large", "overlapping+message", "overlapping+thread"}),
+    exact("survive_uses_old_wrapper", "keeping", {"keeping+itself", "keeping+nested", "keeping+graph"}),
+    {.name = "a_wrapper_from_before_a_failure_is_refused",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 16,
+     .cores = 2,
+     .script = R"sh(
+      source $here/compare.sh
+      unset PYTHONUNBUFFERED  # The ranks must write whole lines.
+      ranks=3 control weights dependent keeping+shrink 1
+      logged job 100 -n 3 --keep-going -- $python $here/dependent.py keeping+shrink+once "$(mktemp -d)" 1
+      has 0 '^weights'
+      has + 'this DistributedDataParallel is from before a failure'
+    )sh"},
     exact("survive_cannot_restore_thin_shard", "sharding", {"sharding+thin"}, {kLatestTorch}),
     exact("survive_setup_reads_stale_shared_value", "configuring", {"configuring+shared"}),
     {.name = "a_late_communication_hook_is_refused", .script = R"sh(
@@ -38,6 +67,8 @@ const Scenarios kTable{
     exact("survive_setup_reads_trained_state", "constants", {"constants+rate", "constants+reference"}),
     exact("batches_reorder_amid_epoch", "ordering", {"ordering+hardest", "ordering+growing"}),
     exact("batches_workers_see_newer_data_set", "augmenting", {"augmenting+workers"}),
+    exact("batches_workers_keep_copied_value", "copying",
+          {"copying+attribute", "copying+settings", "copying+closure", "copying+property"}),
     exact("survive_reorders_sets", "labelling", {"labelling+unsorted"}),
     exact("survive_replaces_pickled_object", "normalizing", {"normalizing+named"}),
     {.name = "shrinking_cannot_copy_pickled_object", .cases = {"meters", "factory"}, .script = R"sh(

@@ -57,7 +57,7 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
@@ -95,11 +95,28 @@ static const Scenarios kTable{
     {.name = "survive_keeps_old_functions",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py NewFunctions"},
+    {.name = "survive_gives_new_module_old_hooks",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py MovedHooks"},
+    {.name = "survive_shifts_variables_of_hooks",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py RemovedHook"},
+    {.name = "survive_refuses_method_of_each_round",
+     .open = "A method that each round sets before its use is refused",
+     .script = R"sh(
+      logged $python $here/hidden_state.py MethodOfEachRound
+      control has 1 '^(OK$|TypeError: .* other functions)'
+      has 1 '^OK$'
+    )sh"},
+    {.name = "survive_loses_layout_of_arrays",
+     .versions = {kDebian, kLatestTorch},
+     .seconds = 20,
+     .script = "$python $here/hidden_state.py Layouts"},
     {.name = "survive_zip_skips_batch",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py Zipped"},
     {.name = "survive_zip_skips_wrapped_streams_batch",
-     .open = "A stream behind two generators is not seen",
+     .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py ZippedThroughGenerators"},
     {.name = "survivor_lacks_parametrization",
      .versions = {kDebian, kLatestTorch},

@@ -14,6 +14,7 @@ import random
 import sys
 import unittest
 import warnings
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -28,7 +29,7 @@ from sennit.torch import State
 from sennit.torch._commits import Commits
 from sennit.torch._generators import global_generators
 from sennit.torch._hooks import Hooks
-from sennit.torch._inventory import Inventory
+from sennit.torch._inventory import Inventory, copy_of
 from sennit.torch._wrappers import Wrappers
 
 EPOCHS, BATCHES = 2, 3
@@ -791,6 +792,15 @@ class NewFunctions(Trials):
 
         self.expect(change, "other functions")
 
+    def test_a_method_that_only_the_first_call_sets(self) -> None:
+        def train(state: State) -> None:
+            if state.step == 0:
+                state.model[1].forward = torch.tanh
+            loop(state)
+
+        for is_replaced in False, True:
+            self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), is_replaced)
+
     def test_a_new_layers_hook(self) -> None:
         def change(divisor: int, state: State) -> None:
             state.model[1] = nn.Linear(4, 1)
@@ -807,6 +817,164 @@ class NewFunctions(Trials):
             loop(state, lambda: keep(state) or noise())
 
         self.expect_exact(train, keep)
+
+
+def halve(*arguments: Any) -> Any:
+    return arguments[-1] / 2
+
+
+class MovedHooks(Trials):
+    def test_a_new_layer_has_fewer_or_the_same(self) -> None:
+        def train(removes: bool, state: State) -> None:
+            handle = state.model[1].register_forward_hook(lambda *arguments: arguments[-1] + 1)
+            for number in state.steps(STEPS):
+                if number in (0, 3):
+                    state.model[1] = nn.Linear(4, 1)
+                if number == 3:
+                    state.model[1].register_forward_hook(halve)
+                if removes:
+                    handle.remove()
+                step(state, noise())
+
+        for removes in False, True:
+            self.expect_exact(
+                functools.partial(train, removes), lambda state: state.model[1].register_forward_hook(halve)
+            )
+
+    def test_a_teacher_gets_and_loses_the_models(self) -> None:
+        def prepare(state: State) -> None:
+            state.teacher = copy.deepcopy(state.model)
+            state.model[0].register_forward_hook(halve)
+
+        def train(state: State) -> None:
+            handle = state.model.register_forward_hook(lambda *arguments: arguments[-1] + 1)
+            state.model[1].register_full_backward_hook(lambda _, inputs, __: (inputs[0] * 3,))
+            for number in state.steps(STEPS):
+                if number == 2:
+                    handle.remove()
+                if number in (1, 3):
+                    state.teacher = copy.deepcopy(state.model)
+                (outputs := state.teacher(inputs := noise().requires_grad_())).sum().backward()
+                step(state, inputs.grad + outputs.detach())
+
+        self.expect_exact(train, prepare)
+
+    def test_a_copy_that_only_the_first_call_makes(self) -> None:
+        def prepare(state: State) -> None:
+            state.teacher = copy.deepcopy(state.model)
+
+        def train(state: State) -> None:
+            state.model.register_forward_hook(halve)
+            if state.step == 0:
+                prepare(state)
+            loop(state, lambda: noise() + state.teacher(noise()).detach())
+
+        self.expect_exact(train, prepare)
+
+    def test_an_unknown_one_is_refused(self) -> None:
+        def renew(state: State) -> None:
+            state.model[1] = nn.Linear(4, 1)
+            state.model[1].register_forward_hook(halve)
+
+        self.expect_refused("other hooks", lambda state: loop(state, lambda: renew(state) or noise()))
+
+
+class RemovedHook(Trials):
+    def test_the_next_keeps_its_own_variables(self) -> None:
+        def counting() -> Any:
+            def hook(*arguments: Any) -> Any:
+                nonlocal calls
+                return arguments[-1] / (calls := calls + 1)
+
+            calls = 0
+            return hook
+
+        def train(state: State) -> None:
+            handles = [each.register_forward_hook(counting()) for each in state.model]
+            for _ in state.steps(STEPS):
+                step(state, noise())
+                handles[0].remove()
+
+        self.expect_exact(train)
+
+
+class Shared(Trials):
+    def test_the_state_may_take_what_train_has_added(self) -> None:
+        def train(state: State) -> Any:
+            count, log, weight = torch.zeros(1), [], nn.Parameter(torch.zeros(1))
+            if state.step == 0:
+                state.weight = weight
+            state.restore(count=count, log=log, weight=weight)
+            for number in state.steps(STEPS):
+                state.count, state.log = count, log
+                count += 1
+                weight.data += count
+                log.append(number)
+                step(state)
+            return count.item(), weight.item(), log, state.weight is weight
+
+        self.expect_exact(train)
+
+
+class MethodOfEachRound(Trials):
+    def test_it_is_allowed(self) -> None:
+        def train(state: State) -> None:
+            for number in state.steps(STEPS):
+                state.model[1].forward = lambda inputs, number=number: inputs / (number + 1)
+                step(state, noise())
+
+        self.expect_exact(train)
+
+
+LAYOUTS: list[Callable[[Any], Any]] = [
+    np.asfortranarray,
+    np.transpose,
+    lambda array: array.transpose(1, 2, 0),
+    lambda array: array[::-1, :, ::-2],
+    lambda array: array[:, 1],
+    lambda array: np.broadcast_to(array, array.shape),
+    lambda array: np.broadcast_to(array[0], array.shape),
+    lambda array: np.broadcast_to(array[:0], (0, 5, 40)),
+    lambda array: np.lib.stride_tricks.sliding_window_view(array, 3, 2),
+    np.diagonal,
+]
+
+
+class Layouts(Trials):
+    def test_arrays_keep_their_layout_and_their_memory(self) -> None:
+        def renew(state: State) -> None:
+            """Some are views of arrays of the state that change, and the others have memory of their own."""
+            wholes, others = ([state.dice.random((4, 5, 40), np.float32) for _ in LAYOUTS] for _ in range(2))
+            views = [view(each) for arrays in (wholes, others) for view, each in zip(LAYOUTS, arrays)]
+            vars(state).update({f"view_{at}": each for at, each in enumerate(views)}, wholes=wholes)
+            state.model.views = [view(each) for view, whole in zip(LAYOUTS, wholes) for each in (whole, whole + 1)]
+
+        def prepare(is_pickled: bool, state: State) -> None:
+            vars(state).update({"pickled": True} if is_pickled else {}, seen="")
+            renew(state)
+
+        def train(renewal: int | str, state: State) -> Any:
+            if renewal == "before the loop":
+                renew(state)
+            for number in state.steps(STEPS):
+                if number == renewal:
+                    renew(state)
+                for whole in state.wholes:
+                    whole *= 1.1
+                for each in *(vars(state)[f"view_{at}"] for at in range(2 * len(LAYOUTS))), *state.model.views:
+                    blocks = [len(block) for block in np.nditer(each, ["external_loop", "zerosize_ok"])]
+                    in_memory = zlib.crc32(each.ravel("K").tobytes()), each.size and np.sign(each.strides).tolist()
+                    state.seen += f"{blocks[:1]} {in_memory} {each.flags.writeable} {each.sum().item()}\n"
+                step(state)
+            return hash(state.seen)
+
+        for renewal, is_pickled in itertools.product(("never", "before the loop", 1), (False, True)):
+            self.expect_exact(functools.partial(train, renewal), functools.partial(prepare, is_pickled))
+
+    def test_a_column_comes_back_without_its_table(self) -> None:
+        column = copy_of(np.ones((100, 1000))[:, 0], False)
+        self.assertFalse(column.flags.forc)
+        self.assertLessEqual(column.base.nbytes, 2 * column.nbytes)
 
 
 class Stream:
@@ -854,6 +1022,20 @@ class ZippedThroughGenerators(Trials):
             state.stream = Stream()
 
         self.expect_refused("Put the loop first", train, prepare)
+
+    def test_draws_must_come_after_the_loop(self) -> None:
+        def train(pairs: Any, state: State) -> None:
+            for first, second in pairs(state.steps(STEPS), (noise() for _ in itertools.count())):
+                step(state, first + second)
+
+        self.expect_exact(functools.partial(train, zip))
+        for pairs in (
+            lambda steps, data: zip(data, steps),
+            lambda steps, data: zip(data, itertools.takewhile(lambda _: True, steps)),
+            lambda steps, data: map(lambda *pair: pair, data, steps),
+            lambda steps, data: itertools.islice(itertools.zip_longest(data, steps), STEPS),
+        ):
+            self.expect_refused("Put the loop first", functools.partial(train, pairs))
 
 
 class Parametrization(Trials):
