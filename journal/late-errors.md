@@ -118,7 +118,7 @@ At 30% each way, all six tries in 4.7 s failed, and a cut followed. The waiter's
 **A lossy send without reordering crawls** (`lossy_send_without_reordering_crawls`). In 840308070 nothing is stuck: the longest gap between two data packets is 0.16 s, and the send succeeds at 65.7 s if the run goes on.
 The sender's packets have 512 bytes, 30% are lost each way, and the receiver keeps none out of order. So a round trip gains only a few, and about 2 MB are queued.
 
-**Seed 1871000071 is not traced** (`untraced_seed_breaks_promise`). Amid heavy loss, a waiter that was paused for 4.6 s gives its peer up 7.4 s into a longer pause of that.
+**Seed 1871000071 [has since been traced](bugs/rare_seeds_break_deadlines.md#what-remains)** (`untraced_seed_breaks_promise`). Amid heavy loss, a waiter that was paused for 4.6 s gives its peer up 7.4 s into a longer pause of that.
 It was the only violation in 30,000 more fresh seeds, and its run is the same without the last two fixes.
 
 **The starved gather fails on one network seed in eight** (`starved_gather_fails_on_some_seeds`). Seeds 1 to 20, on which the rules above were tried, hid that. Of seeds 26 to 105, ten fail before the last two fixes and ten after, with about 2,000 failures each. Only two seeds are in both sets. It is not traced.

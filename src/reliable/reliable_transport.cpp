@@ -205,6 +205,7 @@ class ReliableTransport final : public Transport {
     if (congestion_.take_overload()) pacer_.note_overload(now);
     grants_.set_overloaded(pacer_.overloaded(now), network_.typical_rtt().pto());
     liveness_.run(now, keepalive_);
+    if (now >= link_.next_deadline()) resets_.run(now);
     link_.run(now);
     session_timers_.run(now);
     close_.run(now);
@@ -341,8 +342,9 @@ class ReliableTransport final : public Transport {
                             grants_, packet_builder_, records_,         network_,     statistics_, tracer_};
 
   // The life of a session.
-  Teardown teardown_{client_,  sessions_, active_sessions_, transmitter_, hellos_,
-                     records_, pacer_,    paths_,           statistics_};
+  ResetRepeater resets_{sessions_, link_, hellos_};
+  Teardown teardown_{client_, sessions_, active_sessions_, transmitter_, hellos_,
+                     resets_, records_,  pacer_,           paths_,       statistics_};
   Handshake handshake_{options_,  client_,        peers_,   sessions_, active_sessions_, hellos_,     teardown_,
                        liveness_, proof_of_life_, network_, jitter_,   paths_,           ready_list_, statistics_};
   ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, link_, packet_builder_, statistics_};

@@ -256,7 +256,9 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   const Time silent_from = own_proof(peer, now) + interval();
   const bool is_due = now >= silent_from || lone != nullptr;
   const Time next = is_due ? ask(peer, evidence, left, now, subject) : jittered(silent_from, now);
-  checks_.schedule(std::min(std::max(next, now + milliseconds(1)), now + left), peer);
+  // What is unread may have been read in a moment, and then puts nothing off.
+  const Duration surely_left = std::max(left - unread_, std::min(left, interval() / 8));
+  checks_.schedule(std::min(std::max(next, now + milliseconds(1)), now + surely_left), peer);
 }
 
 Time Liveness::ask(PeerIndex peer, const Evidence& evidence, Duration left, Time now, Subject& subject) {

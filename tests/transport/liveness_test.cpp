@@ -154,6 +154,17 @@ TEST_F(Watch, TimeWithUnreadPacketsInOurQueueDoesNotCountAgainstAPeer) {
   EXPECT_TRUE(given_up);
 }
 
+TEST_F(Watch, PacketsThatWereUnreadAtOneCheckPutNothingOffOnceTheyAreRead) {
+  has_spare_packets = false;
+  run_for(7800ms);
+  liveness.set_unread(3s);
+  run_once_after(4s);
+  ASSERT_FALSE(given_up);
+  liveness.set_unread({});
+  run_for(100ms);
+  EXPECT_TRUE(given_up);
+}
+
 TEST_F(Watch, AnOlderProofOfLifeDoesNotShortenTheDeadline) {
   liveness.alive_at(kPeer, start + 2s);
   liveness.alive_at(kPeer, start + 1s);

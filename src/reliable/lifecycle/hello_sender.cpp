@@ -55,10 +55,9 @@ void HelloSender::reject(const Address& to, wire::Kind kind, std::uint64_t id, s
       wire::make_rejection(kind, id));
 }
 
-void HelloSender::answer_fin(const ActiveSession& active, Time now) {
-  // The answer is what any later copy of the FIN will draw too.
-  packet_builder_.send_or_drop(paths_.depart(*active.address, {.needs_source = true}, now),
-                               wire::make_rejection(wire::Kind::stateless_reset, active.ids.incoming));
+bool HelloSender::reset(const Address& to, std::uint64_t session_id, Time now) {
+  return packet_builder_.send_or_drop(paths_.depart(to, {.needs_source = true}, now),
+                                      wire::make_rejection(wire::Kind::stateless_reset, session_id));
 }
 
 }  // namespace sennit::reliable

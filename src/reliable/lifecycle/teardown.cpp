@@ -13,6 +13,7 @@ void Teardown::reap_aborted(Time now) {
       hellos_.dismiss(*peer, session.peer_nonce, now);
     } else if (session.state == Session::State::open && !peer_knows) {
       transmitter_.send_last(active_sessions_.of(*peer, now), wire::AckRequest::reset, now);
+      resets_.add(*peer, now);
     }
     end_session(*peer, reason, now);
   }

@@ -3,7 +3,7 @@
 // Invariant: the client hears that a session has ended before it gets back the payloads that were in flight in it.
 #pragma once
 
-#include "reliable/lifecycle/hello_sender.hpp"
+#include "reliable/lifecycle/reset_repeater.hpp"
 #include "reliable/send/transmitter.hpp"
 #include "reliable/session/active_sessions.hpp"
 
@@ -12,12 +12,14 @@ namespace sennit::reliable {
 class Teardown {
  public:
   Teardown(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions, Transmitter& transmitter,
-           HelloSender& hellos, SentRecords& records, ProbePacer& pacer, paths::Paths& paths, Statistics& statistics)
+           HelloSender& hellos, ResetRepeater& resets, SentRecords& records, ProbePacer& pacer, paths::Paths& paths,
+           Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         transmitter_(transmitter),
         hellos_(hellos),
+        resets_(resets),
         records_(records),
         pacer_(pacer),
         paths_(paths),
@@ -40,6 +42,7 @@ class Teardown {
   ActiveSessions& active_sessions_;
   Transmitter& transmitter_;
   HelloSender& hellos_;
+  ResetRepeater& resets_;
   SentRecords& records_;
   ProbePacer& pacer_;
   paths::Paths& paths_;

@@ -23,6 +23,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   options.socket.limits.receive_bytes = scenario.socket_bytes;
   options.socket.stamps = scenario.stamps;
   options.shares_liveness = true;
+  options.library.phantom_peers = scenario.phantom_peers;
   options.core_wait = scenario.core_wait;
   options.send_time = scenario.send_time;
   if (scenario.naive) {

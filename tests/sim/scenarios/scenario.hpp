@@ -16,9 +16,10 @@ struct ScenarioOptions {
   Settings settings;
   double loss = 0;  ///< The chance for each packet between hosts.
   std::size_t socket_bytes = 2 << 20;
-  bool stamps = true;    ///< See `SocketOptions`.
-  Duration core_wait{};  ///< See `ProcessOptions`.
-  Duration send_time{};  ///< Likewise.
+  bool stamps = true;               ///< See `SocketOptions`.
+  Duration core_wait{};             ///< See `ProcessOptions`.
+  Duration send_time{};             ///< Likewise.
+  std::uint32_t phantom_peers = 0;  ///< See `reliable::Options`.
   /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
   bool challenge = false;  ///< Processes do not know each other's incarnations, as they do in a job.
   bool naive = false;

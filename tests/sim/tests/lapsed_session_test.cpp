@@ -55,5 +55,28 @@ TEST_F(LapsedSession, LeavesANewReceiveWatchingItsPeer) {
   EXPECT_EQ(outcome_, Errc::peer_unreachable);
 }
 
+// Two machines of a job of 4,000 have so few turns for keepalives that a waiting send relies on heartbeats. A cut
+// makes the other end give the session up, and takes the reset too, but spares the neighbours.
+TEST(LostReset, IsRepeatedToAPeerThatReliesOnHeartbeats) {
+  constexpr Node kPerHost = 4, kWaiter = 0, kQuitter = kPerHost;
+  for (const std::uint64_t seed : {1, 2, 3, 4, 5}) {
+    Cluster cluster(
+        {.topology = {.nodes_per_host = kPerHost}, .settings = {.detours = false}, .phantom_peers = 4000, .seed = seed},
+        2 * kPerHost);
+    for (Node node = kPerHost; node-- > 0;) {
+      cluster[node].start(cluster.now(), [&, node] { return cluster[node].send(kPerHost + node, 1, {}); });
+      cluster.run_for(10s);
+    }
+    auto& faults = cluster.world_of(0).network.network_faults();
+    faults.add_cut({kQuitter, kWaiter, cluster.now(), cluster.now() + 20s});
+    cluster[kQuitter].start(cluster.now(), [&] { return cluster[kQuitter].send(kWaiter, 1, {}); });
+    cluster.run_for(20s);
+    ASSERT_EQ(cluster[kQuitter].pending(), 0U) << seed;
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster[kWaiter].pending(), 0U) << seed;
+    EXPECT_EQ(cluster.failures(), 4U) << seed;  // A send and an event at each end.
+  }
+}
+
 }  // namespace
 }  // namespace sennit::sim

@@ -118,8 +118,11 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "rare_seeds_break_deadlines",
-     .cases = {"1731058619", "731058769", "2000731058667", "3000731071849"},
-     .open = "A send is stuck, an error is late, or a live peer is given up",
+     .cases = {"1731058619", "731058769"},
+     .script = "logged sennit sim faults --seed $1"},
+    {.name = "rare_seeds_give_up_live_peers",
+     .cases = {"2000731058667", "3000731071849"},
+     .open = "A live peer is given up among broken flows and dead relays, or when heavy loss joins two outages",
      .script = "logged sennit sim faults --seed $1"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
      .open = "A replacement that has taken another dead rank's ports is written off as soon as it is admitted",
