@@ -4,8 +4,10 @@
 
 **How it showed.** Pairs exchanged 4 MB over `udp`. Their links then slowed, with queues of 200 KB, and 7 of 26 pairs failed within 30 s. None did at 2 Mbit/s, with a queue of 50 KB, or on a link that had always been slow.
 
-**Cause.** The queue was still full after 14 s. By reading, the window shrinks only as bytes get through. At the resulting round trip of 3 s, two losses in a row use the deadline up.
+**Cause.** One or two megabytes were lost when the link slowed. Their retransmissions need no grant, so the shrinking window, which was the first suspect, did not touch them. Their own budget gains two bytes for each that is delivered.
+So the link was offered twice its rate until all were repaired. At the resulting round trip of up to 4.7 s, two losses of the oldest packet used the deadline up.
 
-**State.** It is open, and no fix was tried.
+**Fix.** Nothing replaces what has come through a queue that is far too long. That rule of the window now holds for retransmissions too: they earn no budget then, and once it is spent only the oldest bytes are repeated.
+At 700 kbit/s, 10 of 16 pairs failed before, and none of 72 after.
 
-**Test.** The scenario of this name is an expected failure. Its links slow to 700 kbit/s, since 1 Mbit/s showed nothing in two runs on crowded cores.
+**Tests.** `Repairs.LetALongQueueDrainExceptForTheOldestBytes`, and the scenario of this name. Its links slow to 700 kbit/s, since 1 Mbit/s showed nothing in two runs on crowded cores.
