@@ -99,7 +99,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K52 | A port that was cut during the waiter's pause is reported late. | **Open:** none. |
 | K53 | A fault of one idle pair of ports is reported late. | **Open:** `idle_pair_of_ports_is_reported_late`. |
 | K54 | A process that waits for a core gets 17 s more. | Fixed: `StarvedProcess.IsWaitedForBeyondTheTimeoutOverSharedMemoryButNotOverDatagrams`. Other machines now give such a process up, which is a known issue. Shared memory still waits. |
-| K55 | A receive that matches just after its own pause fails late. | **Open:** none. Over `udp` it is fixed: `unread_message_delays_error`. |
+| K55 | A receive that matches just after its own pause fails late. | **Open:** `unstamped_message_delays_error`. Over `udp` and `tcp` it is fixed: `own_pause_counts_for_unread_message`. |
 | K56 | After a wrong suspicion, a write-off takes 10.6 s. | **Open:** none. `distant_finish_fails_late` shows the same lateness from another cause. |
 | K57 | A collective's error is late if all nine watchers stop. | **Open:** `all_watchers_take_news_with_them`. |
 | K58 | A held answer, or a hub that answers only probes, puts an error off. | [Shown to be impossible](bugs/hub_trusts_any_answer.md). It has no expected failure. |

@@ -6,6 +6,17 @@
 
 **Cause.** TCP hides loss, so Sennit's window stays large, and up to 2 MiB wait beyond the socket's own buffer. Probes and their answers wait behind that for over 8.5 s. The connection still moves, so it is not replaced.
 
-**State.** It is open, and no fix was tried. Replacing a connection whose backlog is old would empty it, but at a long round trip a fresh one might never get up to speed.
+**Partly fixed.** A connection is replaced once its backlog is older than the limit on a stall and a round trip: see `BacklogWatch`. These are the failed processes of 24 in 25 s, on crowded cores, with one figure for each run.
 
-**Test.** The scenario of this name is an expected failure.
+| attempt | 20% loss | slowed to 10 Mbit/s |
+|---|---|---|
+| none | 22 | 16 |
+| twice that limit | 8 | 4, 6 |
+| that limit | 4, 0, 2 | 0, 0 |
+| the same, but only for a backlog of over 128 KB, which was kept | 2 | 0, 2 |
+
+Under loss, the pairs also finish twice as many exchanges. Nothing failed at 15%. Without the 128 KB, a link of 256 kbit/s lost a third of its speed. A round trip of 300 ms lost none.
+
+**What remains.** Retransmissions fill the fresh connection again, and the probe behind them is dropped with it. Under loss, each lost SYN also costs a second. A fresh connection could take only as much as the last one delivered, which was not built.
+
+**Test.** The scenario of this name is still an expected failure, though it now often passes.

@@ -6,6 +6,7 @@
 
 **Cause.** It is not traced. Connections that the peer has made use other ports, and probably renew its lease. Each session must then find the block by itself, as in `idle_pair_of_ports_is_reported_late`.
 
-**State.** It is open, and no fix was tried.
+**State.** It is open, and no fix was built. Two were weighed. If only accepted connections renewed a lease, a machine whose firewall lets connections only out would count as blocked, although its sessions work.
+If all connections left from the listening port, a stalled one could not be replaced on another flow.
 
 **Test.** The scenario of this name is an expected failure.

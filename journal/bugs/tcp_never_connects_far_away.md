@@ -6,6 +6,9 @@
 
 **Cause.** A connection that stalls for an eighth of the peer timeout is closed, and that holds for its handshake too.
 
-**State.** It is open. Leaving handshakes to the kernel was weighed and not tried: its retries come after 1, 3 and 7 s, so a cut of under 5 s could fail a session.
+**Fix.** A limit on a stall must leave room for the round trip. A handshake that is overdue now goes on beside the fresh one, and the first to succeed takes the waiting packets, as in RFC 8305. Its round trip is then added to that connection's limit.
+A dead peer thus holds up to four descriptors in place of one, within the endpoint's limit.
 
-**Test.** The scenario of this name is an expected failure.
+Leaving handshakes to the kernel was weighed and not tried: its retries come after 1, 3 and 7 s, so a cut of under 5 s could fail a session.
+
+**Test.** The scenario of this name.

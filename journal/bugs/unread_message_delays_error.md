@@ -16,4 +16,6 @@ A root that is only behind has had no pause, and keeps its deadlines. A pause sh
 
 **Tests.** The scenario `unread_message_delays_error`, and `UnreadMessage.HasItsSenderGivenUpWithinTenSecondsOfFallingSilent`.
 
-**What remains.** Only `udp` has times of arrival. Elsewhere a process without a timer cannot tell that it was paused, and shared memory has no ages either.
+**Over `tcp`,** a provider that has not been polled for a second asks the kernel when each connection's latest bytes came. The scenario `own_pause_counts_for_unread_message` shows that on real processes. `direct` has the times of `udp`.
+
+**What remains.** Shared memory has neither times of arrival nor ages, and a provider of the user's may lack the times. Counting a packet's whole age there was weighed. But the bound on that age loosens by 3.6 s in an idle hour, so a fresh packet could use up a deadline.

@@ -84,6 +84,7 @@ Connection* Connections::add(Connection connection) {
 }
 
 void Connections::prefer(Connection& connection) {
+  connection.retired = false;
   if (Connection* earlier = std::exchange(by_peer_[connection.peer], &connection)) {
     earlier->retired = true;
     used(*earlier);

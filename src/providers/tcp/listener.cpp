@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <algorithm>
 #include <cerrno>
 
 #include "base/interface.hpp"
@@ -13,12 +12,6 @@
 namespace sennit::tcp {
 namespace {
 
-using namespace std::chrono_literals;
-
-// TCP doubles its wait after each loss, so after an outage it may stay silent for as long again. A fresh connection is
-// tried at once, also takes another flow, and is new to a firewall that has forgotten the old one.
-constexpr int kStallsInPeerTimeout = 8;
-constexpr Duration kShortestStall = 250ms, kLongestStall = 4s;
 // What TCP may assume of any path (RFC 9293, section 3.7.1).
 constexpr int kSmallSegmentBytes = 536;
 
@@ -41,9 +34,7 @@ Address local_address(const FileDescriptor& socket) {
 }  // namespace
 
 Listener::Listener(const Settings& settings)
-    : port_range_(settings.port_range),
-      stall_limit_(std::clamp(settings.peer_timeout / kStallsInPeerTimeout, kShortestStall, kLongestStall)),
-      address_(choose_interface(list_interfaces(), settings.interface).address) {
+    : port_range_(settings.port_range), address_(choose_interface(list_interfaces(), settings.interface).address) {
   const auto take = [this](std::uint16_t port) { return listen_at(port); };
   const bool from_range = settings.port == 0 && !port_range_.empty();
   if (from_range ? !take_any_port(port_range_, PortUse::endpoint, take) : !take(settings.port))
@@ -64,7 +55,6 @@ FileDescriptor Listener::open_socket() const {
   if (!socket) return socket;
   set_option(socket, SOL_SOCKET, SO_REUSEADDR);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(stall_limit_ / 1ms));
   return socket;
 }
 

@@ -35,8 +35,6 @@ class Listener {
   Link dial_from(std::uint16_t port, const Address& to, Segments segments) const;
 
   PortRange port_range_;
-  /// How long data may stay unacknowledged by the peer's kernel before the connection is given up.
-  Duration stall_limit_;
   Address address_;
   FileDescriptor socket_;
 };

@@ -1,5 +1,9 @@
 #include "providers/tcp/packet_stream.hpp"
 
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -10,6 +14,38 @@
 #include "providers/burst_cutter.hpp"
 
 namespace sennit::tcp {
+namespace {
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+std::uint64_t PacketStream::acknowledged_bytes() const {
+  int held = 0;
+  ::ioctl(descriptor(), SIOCOUTQ, &held);
+  return written_ - std::min<std::uint64_t>(held, written_);
+}
+
+Duration PacketStream::round_trip() const { return std::chrono::microseconds(info_of(descriptor()).tcpi_rtt); }
+
+Duration PacketStream::since_last_arrival() const {
+  return std::chrono::milliseconds(info_of(descriptor()).tcpi_last_data_recv);
+}
+
+void PacketStream::set_timeout(Duration timeout) const {
+  const auto ms = static_cast<int>(timeout / std::chrono::milliseconds(1));
+  ::setsockopt(descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, sizeof ms);
+}
+
+void PacketStream::discard_on_close() const {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
 
 PacketStream::FrameHeader PacketStream::header_of(const Burst& burst) {
   return {static_cast<std::uint16_t>(size_bytes(burst)), static_cast<std::uint16_t>(burst.packet_bytes)};
@@ -21,6 +57,13 @@ void PacketStream::queue(const Burst& burst) {
   const FrameHeader header = header_of(burst);
   keep(bytes_of(header));
   for (const BurstPiece& piece : burst.pieces) keep(piece.bytes);
+  error_ = error;
+}
+
+void PacketStream::take_over(const PacketStream& other) {
+  if (other.error_ != 0) return;
+  const int error = std::exchange(error_, ENOMEM);
+  keep(ConstBytes(other.unsent_).subspan(sizeof(FrameHeader) + load<FrameHeader>(other.unsent_.data()).bytes));
   error_ = error;
 }
 
@@ -65,7 +108,7 @@ std::size_t PacketStream::send(std::span<iovec> pieces) {
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t sent = ::syscall(SYS_sendmsg, descriptor(), &message, MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN) error_ = errno;
-  has_written_ = has_written_ || sent > 0;
+  if (sent > 0) written_ += sent;
   return std::max<ssize_t>(sent, 0);
 }
 

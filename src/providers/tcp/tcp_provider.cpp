@@ -17,7 +17,13 @@
 namespace sennit::tcp {
 namespace {
 
+using namespace std::chrono_literals;
 using Origin = Connection::Origin;
+
+// TCP doubles its wait after each loss, so after an outage it may stay silent for as long again. A fresh connection is
+// tried at once, also takes another flow, and is new to a firewall that has forgotten the old one.
+constexpr int kStallsInPeerTimeout = 8;
+constexpr Duration kShortestStall = 250ms, kLongestStall = 4s;
 
 /// The size of the buffer that arrivals are read into, which stays in the cache between the kernel's copy and ours.
 constexpr std::size_t kReceiveSpace = 512 << 10;
@@ -37,7 +43,11 @@ bool is_rejection(const Burst& burst) { return burst.pieces.size() == 1 && wire:
 class TcpProvider final : public DatagramProvider {
  public:
   explicit TcpProvider(const Settings& settings)
-      : key_(job_key(settings)), listener_(settings), connections_(settings.tcp_connections, listener_.descriptor()) {}
+      : key_(job_key(settings)),
+        stall_limit_(std::clamp(settings.peer_timeout / kStallsInPeerTimeout, kShortestStall, kLongestStall)),
+        longest_handshake_(std::clamp<Duration>(settings.peer_timeout / 2, stall_limit_, 4 * stall_limit_)),
+        listener_(settings),
+        connections_(settings.tcp_connections, listener_.descriptor()) {}
 
   Address address() const override { return listener_.address(); }
   ProviderLimits limits() const override {
@@ -81,17 +91,61 @@ class TcpProvider final : public DatagramProvider {
 
   /// Sends or drops bursts that have one destination. Returns false if they must wait for room among the connections.
   bool send_to_one(std::span<const Burst> bursts) {
-    Connection* connection = connections_.to(bursts[0].to);
+    Connection* connection = carrier_to(bursts[0].to);
     if (connection == nullptr && std::ranges::all_of(bursts, is_rejection))
       connection = connections_.of_stranger(bursts[0].to);
     if (connection == nullptr && !connections_.has_room(now())) return false;
     if (connection == nullptr) connection = dial(bursts[0], Segments::full);
     if (connection == nullptr || connection->stream.unsent_bytes() > kWindowBytes) return true;
     connection->stream.write(bursts);
+    if (has_just_connected(*connection)) set_limits(*connection);
     connections_.used(*connection);
     // One that was refused stays until it is read, which reports the bounce.
     if (connection->stream.error() != 0 && connection->stream.error() != ECONNREFUSED) end(*connection);
     return true;
+  }
+
+  /// The connection for the peer's packets, or null if they need a fresh one.
+  Connection* carrier_to(const Address& peer) {
+    Connection* connection = connections_.to(peer);
+    if (connection == nullptr) return nullptr;
+    const Time present = coarse_now();
+    if (!connection->backlog) {
+      // One that is overdue goes on beside the fresh one, since the peer may only be far away.
+      connection->stream.flush();
+      return connection->stream.has_written() || present - connection->opened_at < stall_limit_ ? connection : nullptr;
+    }
+    if (!connection->backlog->is_stale(connection->stream, present)) return connection;
+    connection->stream.discard_on_close();
+    connections_.close(*connection);
+    return nullptr;
+  }
+
+  static bool has_just_connected(const Connection& connection) {
+    return !connection.stands() && connection.stream.has_written();
+  }
+
+  /// Call when a connection stands, and so its round trip is known.
+  void set_limits(Connection& connection) const { connection.backlog.emplace(connection.stream, stall_limit_); }
+
+  /// Of the attempts to reach a peer, the first to succeed carries its packets (RFC 8305). Returns false, and closes
+  /// this one, if it has come too late.
+  bool wins_race(Connection& connection) {
+    if (!connection.retired) return true;
+    const Connection* rival = connections_.to(connection.peer);
+    const bool wins = rival == nullptr || !rival->stands();
+    wins ? prefer(connection) : connections_.close(connection);
+    return wins;
+  }
+
+  /// Has a connection that stands carry its peer's packets, with those that wait for a handshake.
+  void prefer(Connection& connection) {
+    if (Connection* attempt = connections_.to(connection.peer);
+        attempt != nullptr && !attempt->stream.has_written() && !attempt->stands()) {
+      connection.stream.take_over(attempt->stream);
+      connections_.close(*attempt);
+    }
+    connections_.prefer(connection);
   }
 
   Connection* dial(const Burst& first, Segments segments) {
@@ -103,6 +157,7 @@ class TcpProvider final : public DatagramProvider {
       return nullptr;
     }
     Connection connection{PacketStream(std::move(link.socket)), first.to, Origin::dialed, now()};
+    connection.stream.set_timeout(longest_handshake_);
     const Preface preface{signature(link.caller, address().port, first.to), address().port};
     const BurstPiece piece{bytes_of(preface)};
     connection.stream.queue({first.to, {&piece, 1}, sizeof preface});
@@ -120,6 +175,8 @@ class TcpProvider final : public DatagramProvider {
     arrived_.clear();
     taken_ = 0;
     free_space_ = {space_.get(), kReceiveSpace};
+    const Time present = coarse_now();
+    was_away_ = present - std::exchange(polled_at_, present) > stall_limit_;
     // The kernel reports descriptors in the same order for as long as they stay ready, so each gets only its share.
     const std::span<const epoll_event> ready = connections_.poll(events_);
     for (std::size_t i = 0; i < ready.size() && has_space(); ++i) {
@@ -127,11 +184,14 @@ class TcpProvider final : public DatagramProvider {
       if (event.data.fd == listener_.descriptor()) {
         accept_callers();
       } else if (Connection* connection = connections_.with_descriptor(event.data.fd)) {
+        if (!connection->stands() && (event.events & EPOLLHUP) == 0 && !wins_race(*connection)) continue;
         if ((event.events & EPOLLOUT) != 0) connection->stream.flush();
+        if (has_just_connected(*connection)) set_limits(*connection);
         read(*connection, free_space_.size() / (ready.size() - i));
       }
     }
     ++rounds_;
+    if (was_away_) std::ranges::stable_sort(arrived_, {}, [](const Arrival& each) { return each.at.value_or(kNever); });
   }
 
   bool has_space() const { return free_space_.size() >= PacketStream::kLeastSpace; }
@@ -145,8 +205,10 @@ class TcpProvider final : public DatagramProvider {
         return;
       }
       if (Connection* added =
-              connections_.add({PacketStream(std::move(link.socket)), link.caller, Origin::accepted, now()}))
+              connections_.add({PacketStream(std::move(link.socket)), link.caller, Origin::accepted, now()})) {
+        set_limits(*added);
         read(*added, 0);
+      }
     }
   }
 
@@ -154,9 +216,11 @@ class TcpProvider final : public DatagramProvider {
     batch_.clear();
     const Bytes space = free_space_.first(std::max(share, PacketStream::kLeastSpace));
     free_space_ = free_space_.subspan(connection.stream.read(space, batch_));
+    const std::optional<Time> arrived_by = was_away_ ? long_past_arrival(connection.stream) : std::nullopt;
     for (Arrival& arrival : batch_) {
       if (connection.origin != Origin::accepted) {
         arrival.from = connection.peer;
+        arrival.at = arrived_by;
         arrived_.push_back(arrival);
         connection.heard = true;
       } else if (arrival.bytes.size() == sizeof(Preface)) {
@@ -169,6 +233,12 @@ class TcpProvider final : public DatagramProvider {
     if (connection.stream.error() != 0) end(connection);
   }
 
+  /// The kernel keeps only a rough time, of the latest bytes. That is no use for round trips, but shows a pause.
+  std::optional<Time> long_past_arrival(const PacketStream& stream) const {
+    const Duration wait = stream.since_last_arrival();
+    return wait > stall_limit_ ? std::optional(now() - wait) : std::nullopt;
+  }
+
   // A peer calls only if it has no connection, so one that we still have is stale. But if both have called at once,
   // they keep that of the lower address: with one connection for both directions, TCP's ACKs ride on data.
   void take_preface(Connection& connection, const Preface& preface) {
@@ -178,7 +248,7 @@ class TcpProvider final : public DatagramProvider {
     connection.peer.port = preface.port;
     const Connection* rival = connections_.to(connection.peer);
     const bool crossed = rival != nullptr && rival->origin == Origin::dialed && !rival->heard;
-    if (rival == nullptr || !crossed || connection.peer < address()) connections_.prefer(connection);
+    if (rival == nullptr || !crossed || connection.peer < address()) prefer(connection);
   }
 
   void end(Connection& connection) {
@@ -201,10 +271,15 @@ class TcpProvider final : public DatagramProvider {
   }
 
   const Secret key_;
+  /// How long the peer's kernel may leave anything unanswered, beyond a round trip, before a fresh connection is tried.
+  const Duration stall_limit_;
+  const Duration longest_handshake_;  ///< No session outlasts a longer round trip.
   Listener listener_;
   Connections connections_;
   std::array<epoll_event, kEventsInPoll> events_{};
   std::size_t rounds_ = 0;  ///< How often the connections have been polled, which decides who is read first.
+  Time polled_at_ = coarse_now();
+  bool was_away_ = false;  ///< Whether the poll before that was long ago.
   AlignedBytes space_ = make_aligned_bytes(kReceiveSpace);
   Bytes free_space_;              ///< The part of `space_` that holds no arrival.
   std::vector<Arrival> arrived_;  ///< What has been read, of which the caller has had the first `taken_`.
