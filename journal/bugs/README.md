@@ -84,6 +84,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [full_disk_loses_last_mark](full_disk_loses_last_mark.md) | fixed | A full disk was left with no mark, so a lost folder gave "nothing saved" |
 | [late_commit_passes_for_second_history](late_commit_passes_for_second_history.md) | fixed | A late commit could pass for a second history |
 | [longer_branch_hides_earlier_one](longer_branch_hides_earlier_one.md) | fixed | A branch removed the version that it had missed, once it had reached its number |
+| [team_on_notice_takes_its_disk](team_on_notice_takes_its_disk.md) | fixed | A team that left on notice took its only files with it |
+| [folder_keeps_state_from_spares](folder_keeps_state_from_spares.md) | fixed | Members that all left took the work with them, although spares waited |
+| [spares_on_notice_take_only_version](spares_on_notice_take_only_version.md) | fixed | Spares that left on notice took the only durable version |
+| [notice_in_recover_takes_disks_copies](notice_in_recover_takes_disks_copies.md) | fixed | Machines that left within `recover` took the only files of some parts |
+| [job_ignores_signs_of_teams](job_ignores_signs_of_teams.md) | fixed | A team whose folder was missing began afresh beside its sign |
 | [unseen_folder_counts_as_empty](unseen_folder_counts_as_empty.md) | fixed | A folder that could not be seen counted as empty |
 | [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |

@@ -343,7 +343,8 @@ struct Checkpoint::State {
     if (!spreading.restored()) return;
     epoch->is_whole = true;
     store.committed().placed_for = leavers;
-    if (!is_flushed || !mend({files, *folder, epoch->seat, epoch->starter()}, on_wait)) flush(on_wait);
+    if (!is_flushed || !mend({files, *folder, epoch->seat, epoch->starter()}, on_wait)) return flush(on_wait);
+    store.note_flushed();  // The restore has taken that back.
   }
 
   /// Runs a `Restore` or a `TwoLevelRestore`.
@@ -450,6 +451,7 @@ Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make
   if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
   if (options.disk_every < 1) throw Error(Errc::invalid_argument, "`disk_every` must be 1 or more");
   if (!state_->folder) return;
+  job.ledger()->note_folder(state_->named, options.copies);
   state_->store.flush_with([weak = std::weak_ptr(state_)](const OnWait& on_wait) {
     if (const auto state = weak.lock()) state->flush_before_leaving(on_wait);
   });

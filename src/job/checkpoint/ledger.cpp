@@ -128,6 +128,17 @@ void Ledger::keep_parcel(Parcel parcel) {
   if (label.copies >= 0 && saved_.may_have(label.name_hash)) parcels_.try_emplace(label, std::move(parcel));
 }
 
+std::map<std::string, int> Ledger::folders() const {
+  const std::scoped_lock lock(mutex_);
+  return folders_;
+}
+
+void Ledger::note_folder(const std::string& named, int copies) {
+  const std::scoped_lock lock(mutex_);
+  int& most = folders_[named];
+  most = std::max(most, copies);
+}
+
 void Ledger::note_machine(std::uint32_t rank, std::uint32_t machine) {
   const std::scoped_lock lock(mutex_);
   if (rank >= machines_.size()) machines_.resize(rank + 1);

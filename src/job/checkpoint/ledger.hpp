@@ -75,6 +75,10 @@ class Ledger {
   std::map<std::uint64_t, Flush> due_flushes() const;
   void keep_parcel(Parcel parcel);
 
+  /// Each folder that a checkpoint of this process has named, with the most `copies` that any has asked for there.
+  std::map<std::string, int> folders() const;
+  void note_folder(const std::string& named, int copies);
+
   /// The job notes each rank's `MachineId` here, for the placement of copies.
   void note_machine(std::uint32_t rank, std::uint32_t machine);
   std::uint32_t machine_id_of(std::uint32_t rank) const;
@@ -101,6 +105,7 @@ class Ledger {
   std::map<std::uint64_t, bool> claimed_;         ///< The names that have a claim, and whether each is flushed.
   std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
   std::map<ParcelLabel, Parcel> parcels_;
+  std::map<std::string, int> folders_;
   std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.

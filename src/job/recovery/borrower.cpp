@@ -14,21 +14,6 @@ using Topic = DiskLoans::Topic;
 
 Address machine_with(const auto& process) { return machine_of(process.monitor, process.machine); }
 
-bool may_have_spares(const membership::View& view, std::uint32_t slots) {
-  return view.is_elastic() && !view.members.empty() && view.members.size() != slots;
-}
-
-/// `enlisted` is the answer on the topic of spares.
-std::vector<Member> members_and_spares(const membership::View& view, ConstBytes enlisted) {
-  std::vector<Member> all(view.members.begin(), view.members.end());
-  const std::set<Member> lost(view.former.begin(), view.former.end());
-  for (; enlisted.size() >= sizeof(Member); enlisted = enlisted.subspan(sizeof(Member))) {
-    const auto spare = load<Member>(enlisted.data());
-    if (view.find(spare.slot) == nullptr && !lost.contains(spare)) all.push_back(spare);
-  }
-  return all;
-}
-
 }  // namespace
 
 Borrower::Borrower(Monitor& monitor, std::shared_ptr<checkpoint::Ledger> ledger, std::uint32_t slots,

@@ -1,19 +1,44 @@
 #include "job/recovery/disk_loans.hpp"
 
 #include "base/byte_order.hpp"
+#include "job/checkpoint/disk/bequest.hpp"
 #include "job/checkpoint/disk/borrowed_disk.hpp"
+#include "job/recovery/notice.hpp"
 
 namespace sennit::recovery {
 namespace {
 
 using bootstrap::Message;
 using bootstrap::TransferResult;
+using membership::Member;
 
 // These follow the tags of `HandOver`.
 constexpr Tag kQuestionTag = bootstrap::kWatchTag + 3;
 constexpr Tag answer_tag(std::uint32_t serial) { return Tag{serial} << 32 | (kQuestionTag + 1); }
 
+// Once it has notice, it may have listed what it must pass on itself. So it looks again when the file is in its place.
+Message inherit(ConstBytes question) {
+  Message answer;
+  if (notice() == Notice::none) answer = checkpoint::take_bequest(question);
+  if (notice() != Notice::none) throw std::system_error(DiskLoans::kGoing, std::generic_category());
+  return answer;
+}
+
 }  // namespace
+
+bool may_have_spares(const membership::View& view, std::uint32_t slots) {
+  return view.is_elastic() && !view.members.empty() && view.members.size() != slots;
+}
+
+std::vector<Member> members_and_spares(const membership::View& view, ConstBytes enlisted) {
+  std::vector<Member> all(view.members.begin(), view.members.end());
+  const std::set<Member> lost(view.former.begin(), view.former.end());
+  for (; enlisted.size() >= sizeof(Member); enlisted = enlisted.subspan(sizeof(Member))) {
+    const auto spare = load<Member>(enlisted.data());
+    if (view.find(spare.slot) == nullptr && !lost.contains(spare)) all.push_back(spare);
+  }
+  return all;
+}
 
 DiskLoans::DiskLoans(bootstrap::Mailbox& mailbox, const membership::Membership& membership, std::uint32_t slots,
                      std::function<void()> wake)
@@ -50,8 +75,14 @@ void DiskLoans::take(const TransferResult& transfer) {
 void DiskLoans::answer(const Address& asker, const std::shared_ptr<Message>& message) {
   const auto [topic, serial] = load<Header>(message->data());
   const ConstBytes question = ConstBytes(*message).subspan(sizeof(Header));
-  if (topic == Topic::disk) {
-    const auto look = [message, question] { return checkpoint::answer_from_disk(question); };
+  if (topic == Topic::disk || topic == Topic::bequest) {
+    const std::string named =
+        topic == Topic::disk ? checkpoint::named_in_loan(question) : checkpoint::named_in_bequest(question);
+    if (!named.empty() && folders_.size() < membership::SavedNames::kMost) folders_.insert(named);
+    const auto look = [message, question, is_bequest = topic == Topic::bequest] {
+      return is_bequest ? checkpoint::answer_with([&] { return inherit(question); })
+                        : checkpoint::answer_from_disk(question);
+    };
     return owed_.push_back({asker, answer_tag(serial), errands_.post(look)});
   }
   Message reply;

@@ -6,6 +6,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/errands.hpp"
 #include "job/bootstrap/mailbox.hpp"
@@ -13,10 +14,16 @@
 
 namespace sennit::recovery {
 
+bool may_have_spares(const membership::View& view, std::uint32_t slots);
+/// `enlisted` is the answer on the topic of spares.
+std::vector<membership::Member> members_and_spares(const membership::View& view, ConstBytes enlisted);
+
 /// It shares the monitor's mailbox, and is used under the monitor's lock.
 class DiskLoans {
  public:
-  enum class Topic : std::uint32_t { disk, spares, enlisting };
+  enum class Topic : std::uint32_t { disk, spares, enlisting, bequest };
+  /// The `errno` with which a process that has notice refuses a bequest.
+  static constexpr int kGoing = ESHUTDOWN;
 
   /// `wake` has `run` called soon.
   DiskLoans(bootstrap::Mailbox& mailbox, const membership::Membership& membership, std::uint32_t slots,
@@ -29,6 +36,8 @@ class DiskLoans {
   /// list of `membership::Member`.
   std::future<bootstrap::TransferResult> ask(const Address& monitor, Topic topic, ConstBytes question,
                                              std::size_t most_bytes);
+  /// The named folders that others have asked about.
+  const std::set<std::string>& folders() const { return folders_; }
 
  private:
   struct Header {
@@ -51,6 +60,7 @@ class DiskLoans {
   std::uint32_t serial_ = 0;                                               ///< That of the last question from here.
   std::map<std::uint32_t, std::promise<bootstrap::TransferResult>> open_;  ///< Our questions, by their serials.
   std::list<Owed> owed_;
+  std::set<std::string> folders_;
   std::map<membership::Slot, membership::Member> enlisted_;
   std::optional<membership::Member> enlisted_with_;
   std::future<bootstrap::TransferResult> enlisting_;

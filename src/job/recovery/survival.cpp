@@ -4,12 +4,14 @@
 
 #include "base/interface.hpp"
 #include "base/on_wait.hpp"
+#include "base/random.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/queue_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 #include "job/recovery/leaving.hpp"
 #include "job/recovery/notice.hpp"
+#include "sennit/checkpoint.hpp"
 
 namespace sennit::recovery {
 
@@ -226,7 +228,8 @@ void Survival::throw_unless_needed() {
   const std::optional<Refusal> refusal = monitor_.refusal();
   if (refusal && refusal->code == Errc::invalid_argument)
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
-  if (is_spare && (has_ended || notice() != Notice::none || refusal)) throw NotNeeded();
+  if (is_spare && (has_ended || refusal || (notice() != Notice::none && hand_disk_on({}, false, kOnWaitPeriod))))
+    throw NotNeeded();
 }
 
 void Survival::register_rank(const JoinWait& wait) {
@@ -477,12 +480,42 @@ std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet&
   return found;
 }
 
+bool Survival::hand_disk_on(const membership::SlotSet& leavers, bool has_flushed, Duration longest) {
+  const std::pair occasion(view_ ? epoch_ + 1 : 0, has_flushed);
+  if (bequests_.contains(occasion)) return bequests_.at(occasion).await(longest);
+  const auto [view, self] = monitor_.ask([](const Membership& each) { return std::pair(each.view(), each.self()); });
+  if (!view || job_.launch.size == 1) return true;
+  Bequests::Will will{job_.ledger->folders(), {}, leavers, self, job_.launch.size};
+  for (const std::string& named : monitor_.with_disk_loans([](DiskLoans& loans) { return loans.folders(); }))
+    will.folders.try_emplace(named, CheckpointOptions().copies);
+  if (will.folders.empty()) return true;
+  const auto berth_of = [&roster = view->roster](membership::Slot slot) {
+    const membership::Team* team = roster.team_of(slot);
+    return team != nullptr ? team->berth : 0;
+  };
+  for (const membership::Member& each : view->members) {
+    if (machine_of(each.monitor, each.machine) != machine_of(self.monitor, self.machine)) continue;
+    if (!view_ || berth_of(each.slot) != job_.ledger->team.berth) {
+      will.left_out.insert(berth_of(each.slot));
+    } else if (each.slot < slot_ || !leavers.contains(each.slot)) {
+      return true;
+    }
+  }
+  if (has_flushed) will.left_out.insert(job_.ledger->team.berth);
+  return bequests_.try_emplace(occasion, monitor_, std::move(will), Log(job_.fabric.settings()))
+      .first->second.await(longest);
+}
+
 bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
   flush_checkpoints(job_, in_world(on_wait), on_wait);
   const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
   takes_last_copies_ = staying.empty() && saves_only_in_memory(job_, in_world(on_wait));
-  if (staying.empty() || !is_leaving_) return true;
+  if (!is_leaving_) return true;
   const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
+  bool is_passed_on = false;
+  while (!(is_passed_on = hand_disk_on(leavers, !staying.empty(), kOnWaitPeriod)) && !monitor_.ask(is_over))
+    InOnWait::call(on_wait);
+  if (!is_passed_on || staying.empty()) return is_passed_on;
   for (int round = 0; !hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, job_.leaving}); ++round) {
     wait([&](const Membership& each) { return is_over(each) || !monitor_.is_handing_over(); }, kNever, on_wait);
     // A further round means that a send has failed.
@@ -590,7 +623,11 @@ bool Survival::follow_notice() {
   const std::vector<membership::Member> staying = ranks_among(*heirs);
   const bool is_needless =
       staying.empty() ? job_.ledger->is_all_flushed() : hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, {}});
-  if (step == Step::leave && is_needless) {
+  std::vector<membership::Slot> slots;
+  for (const membership::Member& each : ranks_) slots.push_back(each.slot);
+  const bool is_passed_on =
+      hand_disk_on(membership::SlotSet::of_all(std::move(slots)) - *heirs, false, Duration::zero());
+  if (step == Step::leave && is_needless && is_passed_on) {
     is_leaving_ = true;
     monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });
   }

@@ -46,7 +46,7 @@ Message message_of(const Question& question, const Path& named, const Path& path
 void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Ancestry& ancestry) {
   const std::optional<Entry> mark = Entry::parse(path.filename());
   const Path folder = path.parent_path();
-  require(mark && mark->kind == Entry::Kind::mark && folder.filename().string().starts_with(folder_name_of("")),
+  require(mark && mark->kind == Entry::Kind::mark && is_checkpoints_folder(folder.filename().string()),
           std::errc::protocol_error);
   require(sign.empty() || team_of_sign(sign.filename().string()), std::errc::protocol_error);
   const Listing listing(files, folder);
@@ -82,7 +82,7 @@ Message look_up(ConstBytes bytes) {
   if (is_mark) return leave_mark(files, path, paths[2], ancestry), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
-      if (format_in(name) != 0) append_name(answer, name);
+      if (format_in(name) != 0 || is_checkpoints_folder(name)) append_name(answer, name);
     }
     require(answer.size() <= question.size_bytes, std::errc::value_too_large);
     return answer;
@@ -105,10 +105,25 @@ Message look_up(ConstBytes bytes) {
 }  // namespace
 
 Message answer_from_disk(ConstBytes question) {
+  return answer_with([&] { return look_up(question); });
+}
+
+Path named_in_loan(ConstBytes question) {
+  return question.size() > sizeof(Question) ? Path(names_in(question.subspan(sizeof(Question))).front()) : Path();
+}
+
+int take_failure(Message& answer) {
+  if (answer.size() < sizeof(int)) return EPROTO;
+  const int failure = load<int>(answer.data() + answer.size() - sizeof(int));
+  answer.resize(answer.size() - sizeof failure);
+  return failure;
+}
+
+Message answer_with(const std::function<Message()>& work) {
   Message answer;
   int failure = 0;
   try {
-    answer = look_up(question);
+    answer = work();
   } catch (const std::system_error& error) {
     failure = error.code().value();
   } catch (const std::bad_alloc&) {
@@ -155,11 +170,9 @@ std::optional<Message> BorrowedDisk::ask(const Question& question, const Path& p
   if (!is_lost_) answer = lenders_.ask(lender_, message, question.size_bytes + sizeof(int), on_wait_);
   is_lost_ = !answer;
   if (!answer) return std::nullopt;
-  require(answer->size() >= sizeof(int), std::errc::protocol_error);
-  const int failure = load<int>(answer->data() + answer->size() - sizeof(int));
+  const int failure = take_failure(*answer);
   if (failure == ENOENT) return std::nullopt;
   if (failure != 0) throw std::system_error(failure, std::generic_category());
-  answer->resize(answer->size() - sizeof failure);
   return answer;
 }
 

@@ -46,8 +46,13 @@ class Lenders {
 
 inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
 
+/// What `work` returns, followed by the `errno` of its failure, or 0. `take_failure` removes that again.
+bootstrap::Message answer_with(const std::function<bootstrap::Message()>& work);
+int take_failure(bootstrap::Message& answer);
 /// What a lender does. It changes only marks and signs, and reveals only names and files that belong to checkpoints.
 bootstrap::Message answer_from_disk(ConstBytes question);
+/// The named folder in such a question, or else an empty path.
+Path named_in_loan(ConstBytes question);
 /// The question that has a lender mark this write, which must be committed.
 bootstrap::Message request_to_mark(const Path& named, const Folder& folder, const WriteId& id,
                                    const Ancestry& ancestry);

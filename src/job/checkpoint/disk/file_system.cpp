@@ -24,7 +24,7 @@ constexpr std::size_t kMostBytesPerWrite = 64 << 20;
 }
 
 FileDescriptor open_in(int folder, const Path& name, int flags) {
-  FileDescriptor file(::openat(folder, name.c_str(), flags | O_CLOEXEC));
+  FileDescriptor file(::openat(folder, name.c_str(), flags | O_CLOEXEC, 0600));
   if (!file) fail(name);
   return file;
 }
@@ -172,6 +172,12 @@ void KernelFileSystem::write(const Path& path, ConstBytes body, ConstBytes trail
   }
   if (!write_some(file.get(), body).empty() || !write_some(file.get(), trailer).empty() || ::fsync(file.get()) != 0)
     fail(path);
+}
+
+void KernelFileSystem::append(const Path& path, ConstBytes bytes) {
+  const int flags = O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW;
+  const FileDescriptor file = open_in(enter(path.parent_path()).get(), path.filename(), flags);
+  if (!write_some(file.get(), bytes).empty()) fail(path);
 }
 
 void KernelFileSystem::sync(const Path& folder) {

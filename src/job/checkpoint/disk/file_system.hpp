@@ -82,6 +82,8 @@ class KernelFileSystem final : public FileSystem {
   std::vector<std::string> list(const Path& folder) override;
   std::unique_ptr<OpenFile> open(const Path& path) override;
   std::uint64_t identity(const Path& folder) override;
+  /// Adds to a file, which it makes if need be. A `write` of nothing then syncs that.
+  void append(const Path& path, ConstBytes bytes);
 
  private:
   /// The names that lead from `named_` down to the path. There are none unless it is below that.

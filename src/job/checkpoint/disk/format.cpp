@@ -132,9 +132,17 @@ std::string folder_name_of(std::string_view checkpoint_name) {
   return name;
 }
 
+bool is_checkpoints_folder(std::string_view name) { return name == "checkpoint" || name.starts_with("checkpoint-"); }
+
 std::uint64_t format_in(std::string_view name) { return number_after(name, ".format-"); }
 
 std::string file_name_of(Part part) { return fmt::format("part-{}", part); }
+
+// The keeper of a `written` folder may be about to rename it.
+Path folder_to_add_to(ReadableFiles& files, const Path& folder, const WriteId& id) {
+  const Path written = folder / Entry{id, Kind::written}.name();
+  return files.list(written).empty() ? folder / Entry{id, Kind::committed}.name() : written;
+}
 
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy) {
   const Trailer trailer(id, copy.size());

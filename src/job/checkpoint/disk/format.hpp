@@ -66,6 +66,7 @@ struct Listing {
 
 /// The name of the folder that the checkpoint of this name has within the user's.
 std::string folder_name_of(std::string_view checkpoint_name);
+bool is_checkpoints_folder(std::string_view name);
 std::string file_name_of(Part part);
 /// The number of the format that the name of an entry gives, or 0.
 std::uint64_t format_in(std::string_view name);
@@ -76,6 +77,9 @@ std::string sign_of_team(std::uint64_t team);
 std::optional<std::uint64_t> team_of_sign(std::string_view name);
 /// Does nothing if the path is empty, or if the user may change only the folders beside it.
 void leave_sign(FileSystem& files, const Path& sign);
+
+/// The folder in which a file that a committed version lacks belongs. It may not exist yet.
+Path folder_to_add_to(ReadableFiles& files, const Path& folder, const WriteId& id);
 
 /// Fills the part's empty file in the `partial` folder, and syncs it.
 void write_part(FileSystem& files, const Path& file, const WriteId& id, ConstBytes copy);

@@ -44,8 +44,7 @@ void Mending::add_part(Part part, ConstBytes copy) const {
 void Mending::add_file(const std::string& name, const std::function<void(const Path&)>& fill) const {
   const WriteId& id = before_.latest();
   FileSystem& files = site_.files;
-  // The keeper of a `written` folder may be about to rename it.
-  const Path folder = path_of({id, files.list(path_of({id, Kind::written})).empty() ? Kind::committed : Kind::written});
+  const Path folder = folder_to_add_to(files, site_.folder.path, id);
   const Path file = folder / name, unfinished = fmt::format("{}.{:016x}", file.string(), token_);
   make_folders(folder);
   files.make_file(unfinished);

@@ -25,11 +25,18 @@ bool may_have_version(ReadableFiles& files, const Path& folder) try {
   return true;
 }
 
+/// Whether the team has left its sign on this disk, and has no checkpoint's folder there. That comes before the sign.
+bool has_lost_folders(ReadableFiles& files, const Folder& folder, std::span<const std::string> names) {
+  if (std::ranges::count(names, folder.sign().filename().string()) == 0) return false;
+  return std::ranges::none_of(files.list(folder.path.parent_path()), is_checkpoints_folder);
+}
+
 /// The last team beyond the job's own that has left its sign, unless it is seen to have no version of this checkpoint.
 /// Otherwise 0.
-std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint) {
+std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint,
+                           std::span<const std::string> names) {
   std::uint64_t last = 0;
-  for (const std::string& name : names_beside(files, teams)) {
+  for (const std::string& name : names) {
     const std::uint64_t team = team_of_sign(name).value_or(0);
     if (team >= teams.count && may_have_version(files, teams.named / folder_name_of_team(team) / checkpoint))
       last = std::max(last, team);
@@ -43,15 +50,20 @@ void Survey::list() {
   const std::size_t ranks = site_.seat.placement.size();
   findings_.resize(ranks + borrowed().size());
   std::uint64_t last_team = 0;
+  bool has_bare_sign = false;
   const auto add = [&](ReadableFiles& files, std::size_t disk) {
+    const auto is_lost = [&] { return disk >= ranks && borrowed()[disk - ranks].is_lost(); };
     findings_[disk] = kUnreadable;
     attempt([&] {
       const Listing own(files, site_.folder.path);
       listing_.add(own);
       latest_on_[disk] = own.latest_committed();
-      if (site_.folder.teams)
-        last_team = std::max(last_team, last_team_in(files, *site_.folder.teams, site_.folder.path.filename()));
-      findings_[disk] = disk >= ranks && borrowed()[disk - ranks].is_lost() ? kLost : kEmpty;
+      if (const auto& teams = site_.folder.teams) {
+        const std::vector<std::string> names = names_beside(files, *teams);
+        last_team = std::max(last_team, last_team_in(files, *teams, site_.folder.path.filename(), names));
+        has_bare_sign |= own.entries.empty() && has_lost_folders(files, site_.folder, names) && !is_lost();
+      }
+      findings_[disk] = is_lost() ? kLost : kEmpty;
     });
   };
   add(site_.files, site_.seat.rank);
@@ -61,7 +73,8 @@ void Survey::list() {
                  std::max(listing_.latest_job(), site_.folder.latest_job),
                  site_.borrow ? site_.borrow().absent : 0,
                  std::ranges::count(findings_, kLost) != 0,
-                 last_team};
+                 last_team,
+                 has_bare_sign};
   after_largest(first_vote_, [this] {
     require_of_peers(latest_job() <= kMostJob);
     after_greatest(listing_.latest_committed(), latest_, [this] { latest_ ? read_record() : judge(); });

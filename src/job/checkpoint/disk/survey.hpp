@@ -20,6 +20,8 @@ class Survey final : public DiskSteps {
   /// Whether any disk has an intact record of what `latest` stems from.
   bool has_record() const { return record_vote_.has_record != 0; }
   const Ancestry& ancestry() const { return ancestry_; }
+  /// Whether a disk has this team's sign, but has lost all that the team wrote there.
+  bool has_bare_sign() const { return first_vote_.has_bare_sign != 0; }
   /// Why `latest` may not be the latest, if a later release has written to the folder or a disk cannot be read.
   std::optional<Error> obstacle() const;
   /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
@@ -53,6 +55,7 @@ class Survey final : public DiskSteps {
 
   struct {
     std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0, last_team = 0;
+    std::uint64_t has_bare_sign = 0;
   } first_vote_;
   struct {
     std::uint64_t has_record = 0, failure = 0;

@@ -56,6 +56,14 @@ void TwoLevelRestore::try_disk() {
     return refuse_for_loss(
         fmt::format("none of the job's disks has version {} in {}", folder.durable, folder.path.string()));
   }
+  if (!latest && survey_->has_bare_sign()) {
+    return void(refusal_.emplace(
+        Errc::data_lost,
+        fmt::format(
+            "this team has saved to {}, and that folder is missing: put it back, or to begin afresh, remove the "
+            "empty file {} on every machine",
+            folder.path.string(), folder.sign().string())));
+  }
   if (!latest) return void(refusal_ = from_memory_.refusal());
   if (!survey_->is_replaceable() && survey_->may_be_outdated()) return ask_absent("may not be the latest");
   after_all_of(load_.emplace(site_, store_, latest), [this] { after_load(); });

@@ -24,6 +24,26 @@ static const std::string kOwnDisks = R"sh(
   }
 )sh";
 
+/// `begin ORDER OPTIONS ARGUMENT...` starts until_notice.py on those hosts. `notify SLOT...` gives these processes
+/// notice, and waits for their success. `take_away SLOT...` also empties their disks.
+static const std::string kNotice = kOwnDisks + R"sh(
+  begin() {
+    local node; order=$1; : >$log
+    for ((node = 0; node < ${#order}; node++)); do
+      TOGETHER=${#order} netlab on ${order:node:1} timeout 150 $sennit run --name job-$((jobs)) -n ${#order} --nodes ${#order} --node-rank $node \
+        --begin --notice USR1 --root h${order:0:1}:7000 $2 -- $python $here/until_notice.py $tmp/own/a "${@:3}" &
+      launchers[node]=$!
+    done >>$log 2>&1
+    ((++jobs))
+  }
+  notify() {
+    local slot; rm -f started.*
+    for slot; do netlab on ${order:slot:1} kill -USR1 $(pid_of $slot); done
+    for slot; do must wait ${launchers[slot]}; done
+  }
+  take_away() { local slot; notify "$@"; for slot; do rm -rf disk${order:slot:1}/a; done; }
+)sh";
+
 /// `trial OUTCOME SECONDS WORD...` runs silent_team.py, which must report that outcome in time.
 /// The disks are in memory, so that no other test's writes are timed.
 static const std::string kSilentTeam = R"sh(
@@ -396,6 +416,49 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9'
       on_machines 012 '' teams 9 flush
       for hosts in 02 01; do on_machines $hosts --keep-going teams; has 0 ^restored; has + 'work of 3 teams'; done
+    )sh"},
+    // Host 0 ends up with the work of all teams, of which some has passed through another heir.
+    {.name = "team_on_notice_takes_its_disk", .seconds = 20, .script = kNotice + R"sh(
+      for step in 8 9; do
+        begin 0123 '' 1 $step; control await 60 4 ^ready
+        for slot in 3 1 2; do take_away $slot; done
+        notify 0
+        must $sennit checkpoint verify disk0/a
+      done
+      is $(ls -d disk0/a/team-?/checkpoint/version-*-1 | wc -l) 3
+      on_machines 3210 '' teams; has 4 'restored 9'
+    )sh"},
+    {.name = "notice_in_recover_takes_disks_copies", .seconds = 30, .script = kNotice + R"sh(
+      begin 0123 '' 0 9; control await 60 4 ^ready
+      take_away 3; take_away 1 2; notify 0
+      must $sennit checkpoint verify disk0/a
+      on_machines 3210 ''; has 4 'restored 9'
+    )sh"},
+    // With this timeout, the restore waits until both spares have enlisted.
+    {.name = "folder_keeps_state_from_spares", .script = kNotice + R"sh(
+      touch held
+      SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0 9; control await 60 2 ^ready
+      for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
+      rm held; wait; rm started.*
+      on_machines 23 ''; has 2 'restored 9'
+    )sh"},
+    {.name = "spares_on_notice_take_only_version", .script = kNotice + R"sh(
+      on_machines 23 '' 9 flush
+      SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0; control await 60 2 '^ready with 9'
+      take_away 2; take_away 3
+      for host in 0 1; do netlab on $host kill -KILL $(pid_of $host); done; wait
+      on_machines 01 ''; has 2 'restored 9'
+    )sh"},
+    {.name = "job_ignores_signs_of_teams", .script = kOwnDisks + R"sh(
+      on_machines 01 '' teams 9 flush
+      for host in 0 1; do mv disk$host/a/team-1 kept$host; done; rm disk1/a/team-1.format-1
+      on_machines 01 --keep-going teams; has 0 'in team 1'; has 1 'DataLost.*team-1.format-1'
+      mv kept0 disk0/a/team-1; mv disk0/a/team-1/checkpoint{,-mesh}
+      on_machines 01 '' teams; has 1 'restored nothing in team 1'; has 1 'restored 9 in team 0'
+      rm -r disk?/a/checkpoint
+      on_machines 01 --keep-going teams; has 0 'in team 0'; has 1 'DataLost.*team-0.format-1'
+      rm disk?/a/team-0.format-1
+      on_machines 01 '' teams; has 2 'restored nothing'
     )sh"},
     {.name = "unreadable_team_is_left_out", .script = R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush
