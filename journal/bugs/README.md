@@ -89,6 +89,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [spares_on_notice_take_only_version](spares_on_notice_take_only_version.md) | fixed | Spares that left on notice took the only durable version |
 | [notice_in_recover_takes_disks_copies](notice_in_recover_takes_disks_copies.md) | fixed | Machines that left within `recover` took the only files of some parts |
 | [job_ignores_signs_of_teams](job_ignores_signs_of_teams.md) | fixed | A team whose folder was missing began afresh beside its sign |
+| [verify_passes_damaged_ancestors](verify_passes_damaged_ancestors.md) | fixed | A damaged record of ancestors counted as none |
+| [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | open | A commit that was cut short can stop a much later job |
 | [unseen_folder_counts_as_empty](unseen_folder_counts_as_empty.md) | fixed | A folder that could not be seen counted as empty |
 | [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |

@@ -16,6 +16,6 @@
 
 **Cost.** Each disk writes and syncs one more file for each version, of 48 bytes for each earlier job. A survey reads it, and has up to two more votes.
 
-**Limits.** Branches that an earlier release wrote have no record, so they are still judged by their names. So is a version whose record is missing or damaged on every disk. A record that cannot be read is an error.
+**Limits.** Branches that an earlier release wrote have no record, so they are still judged by their names. So is a version whose record is missing on every disk. A record that cannot be read is an error, and [a damaged one](verify_passes_damaged_ancestors.md) covers nothing.
 
 **Tests.** The scenario of this name, `mark_replaces_other_historys_mark`, `ancestry_outlives_ranks_and_disks` and `sample_with_ancestors_is_restored`.

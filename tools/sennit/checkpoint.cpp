@@ -66,17 +66,24 @@ WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
   return latest;
 }
 
-/// `failure` says why no record could be read, unless one was, or all are missing or damaged.
-Ancestry ancestry_in(FileSystem& files, std::span<const Path> folders, const WriteId& id, std::error_code& failure) {
+/// Reports each record that is damaged or cannot be read. Returns nothing if only one of the latter could tell.
+std::optional<Ancestry> ancestry_in(FileSystem& files, std::span<const Path> folders, const WriteId& id,
+                                    std::string& report) {
+  std::optional<Ancestry> found;
+  bool has_damaged = false, has_unreadable = false;
   for (const Path& folder : folders) {
     try {
-      if (std::optional<Ancestry> record = Ancestry::read(files, folder, id))
-        return failure.clear(), *std::move(record);
+      bool is_damaged = false;
+      if (std::optional<Ancestry> record = Ancestry::read(files, folder, id, &is_damaged)) found = std::move(record);
+      if (is_damaged)
+        report += fmt::format("  {} in {}: torn, corrupt or of another version\n", kAncestryFile, folder.string());
+      has_damaged |= is_damaged;
     } catch (const std::system_error& error) {
-      failure = error.code();
+      report += fmt::format("  {} in {}: {}\n", kAncestryFile, folder.string(), error.code().message());
+      has_unreadable = true;
     }
   }
-  return Ancestry::unrecorded(id);
+  return found || has_unreadable ? found : Ancestry::unrecorded(id, has_damaged);
 }
 
 void list(FileSystem& files, const Stored& stored) {
@@ -84,8 +91,8 @@ void list(FileSystem& files, const Stored& stored) {
   Ancestry ancestry;
   const auto state_of_commit = [&](const WriteId& id) -> const char* {
     if (latest) return ancestry.leaves_behind(id, latest.job, latest) ? "of another history" : "superseded";
-    std::error_code unreadable;
-    ancestry = ancestry_in(files, stored.folders, latest = id, unreadable);
+    std::string faults;
+    ancestry = ancestry_in(files, stored.folders, latest = id, faults).value_or(Ancestry());
     return "latest";
   };
   for (const auto& [id, is_committed] : stored.is_committed) {
@@ -191,10 +198,9 @@ bool has_all_teams(FileSystem& files, const std::vector<std::string>& named, con
 bool verify(FileSystem& files, const Stored& stored) {
   while (const WriteId id = latest_in(files, stored.folders)) {
     std::string report;
-    std::error_code unreadable;
-    const Ancestry ancestry = ancestry_in(files, stored.folders, id, unreadable);
-    if (unreadable) report += fmt::format("  cannot read {}: {}\n", kAncestryFile, unreadable.message());
-    bool is_sound = read_version(files, stored.folders, id, report) && !unreadable;
+    const std::optional<Ancestry> record = ancestry_in(files, stored.folders, id, report);
+    const Ancestry ancestry = record.value_or(Ancestry());
+    bool is_sound = read_version(files, stored.folders, id, report) && record;
     // A running job removes a version once it has committed the next.
     if (!is_sound && latest_in(files, stored.folders) > id) continue;
     for (const Path& folder : stored.folders) {

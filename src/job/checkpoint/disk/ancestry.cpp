@@ -44,7 +44,8 @@ bool Ancestor::covers(const WriteId& write) const {
   return write == id;
 }
 
-std::optional<Ancestry> Ancestry::read(ReadableFiles& files, const Path& folder, const WriteId& id) try {
+std::optional<Ancestry> Ancestry::read(ReadableFiles& files, const Path& folder, const WriteId& id,
+                                       bool* is_damaged) try {
   std::optional<Ancestry> found;
   StoredFile(files, folder, id, kAncestryFile).read([&](OpenFile& file) {
     return (found = ancestry_in(file, id)).has_value();
@@ -52,6 +53,7 @@ std::optional<Ancestry> Ancestry::read(ReadableFiles& files, const Path& folder,
   return found;
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::bad_message) throw;
+  if (is_damaged != nullptr) *is_damaged = true;
   return std::nullopt;
 }
 

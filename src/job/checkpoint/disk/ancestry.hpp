@@ -25,10 +25,14 @@ struct Ancestor {
 };
 
 struct Ancestry {
-  /// All that can be said of a write without a record.
-  static Ancestry unrecorded(const WriteId& id) { return {{{id, Ancestor::Kind::unrecorded}}}; }
-  /// Returns nothing if this disk has no intact record. Throws `std::system_error` if that cannot be told.
-  static std::optional<Ancestry> read(ReadableFiles& files, const Path& folder, const WriteId& id);
+  /// All that can be said of a write without an intact record. A damaged one shows that its name does not tell all.
+  static Ancestry unrecorded(const WriteId& id, bool is_damaged) {
+    return is_damaged ? Ancestry() : Ancestry{{{id, Ancestor::Kind::unrecorded}}};
+  }
+  /// Returns nothing if this disk has no intact record, and sets `is_damaged` if it has another. Throws
+  /// `std::system_error` if that cannot be told.
+  static std::optional<Ancestry> read(ReadableFiles& files, const Path& folder, const WriteId& id,
+                                      bool* is_damaged = nullptr);
   /// Fills an empty file with the record of this write, and syncs it.
   void write(FileSystem& files, const Path& file, const WriteId& id) const;
 

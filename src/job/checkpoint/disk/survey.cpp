@@ -83,9 +83,10 @@ void Survey::list() {
 
 void Survey::read_record() {
   std::optional<Ancestry> record;
+  bool is_damaged = false;
   const auto read = [&](ReadableFiles& files, std::size_t disk) {
     if (!record && latest_on_.contains(disk))
-      attempt([&] { record = Ancestry::read(files, site_.folder.path, latest_); });
+      attempt([&] { record = Ancestry::read(files, site_.folder.path, latest_, &is_damaged); });
   };
   failure_ = 0;
   if (std::ranges::count(listing_.entries, latest_, &Entry::id) != 0) {
@@ -93,9 +94,9 @@ void Survey::read_record() {
     for_each_borrowed(read);
   }
   ancestry_ = record.value_or(Ancestry());
-  record_vote_ = {record.has_value(), std::exchange(failure_, 0), bid_for(ancestry_, record.has_value())};
+  record_vote_ = {record.has_value(), is_damaged, std::exchange(failure_, 0), bid_for(ancestry_, record.has_value())};
   after_largest(record_vote_, [this] {
-    if (!has_record()) ancestry_ = Ancestry::unrecorded(latest_);
+    if (!has_record()) ancestry_ = Ancestry::unrecorded(latest_, record_vote_.is_damaged != 0);
     after_sharing(ancestry_, record_vote_.bid, [this] { judge(); });
   });
 }
@@ -156,6 +157,13 @@ std::optional<Error> Survey::conflict() const {
                     teams->named.string(), first_vote_.last_team + 1, teams->count, sign_of_team(teams->count)));
   }
   if (last_vote_.forked_version == 0) return std::nullopt;
+  if (!has_record() && record_vote_.is_damaged != 0) {
+    return Error(
+        Errc::data_lost,
+        fmt::format("each file {} of version {} in {} is damaged, so nothing shows that it stems from version {} "
+                    "there: remove the version that you do not want, or that file if you know that it does",
+                    kAncestryFile, latest_.version, site_.folder.path.string(), last_vote_.forked_version));
+  }
   return Error(
       Errc::invalid_argument,
       fmt::format("the disks hold two histories in {}: version {}, and version {} of a later job that did not "

@@ -342,10 +342,37 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 34 3 flush; has 0 ^restored; has + 'cannot read'
       must test -s m3/checkpoint/version-2.*/part-0
       rm $record; head -c 48 kept >$record
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 24; has + 'DataLost.*is damaged'
+      rm $record
       logged must job 40 -n 2 -- $python $here/on_disks.py m@ 24; has 2 'restored 2'
       mv kept $record
       logged must job 40 -n 2 -- $python $here/on_disks.py m@ 24 3 flush; has 2 'restored 2'
       is "$(ls m2/checkpoint | grep -c '^version-1\.')" 0
+    )sh"},
+    {.name = "verify_passes_damaged_ancestors", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 2 3 flush
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 4 flush; control has + 'two histories'
+      printf X | dd of=$(echo m1/*/version-*-1)/ancestors.format-3 bs=1 seek=9 conv=notrunc status=none
+      logged $sennit checkpoint verify m1; has 1 'ancestors.*corrupt'
+      $sennit checkpoint verify m0 m1; is $? 1
+      logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 4 flush; has 0 ^restored
+      must test -s m0/checkpoint/version-3.*/part-0
+      must logged job 40 -n 1 -- $python $here/on_disks.py m@ 1 4 flush; has 1 'restored 3'
+    )sh"},
+    {.name = "interrupted_commit_blocks_later_jobs", .open = "The last job is refused", .script = R"sh(
+      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+      trial() {
+        rm -rf m? old
+        control on_disks 01 7 flush; cp -r m1 old
+        control on_disks 01 8 flush
+        id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
+        control on_disks 12 "$@"; control on_disks 23 9 10 11 flush
+        must on_disks 0123 12 flush
+      }
+      control trial 8 flush
+      trial flush
     )sh"},
     // Host 0 has only the mark of the first history, and comes too late for the restore of the second.
     {.name = "mark_replaces_other_historys_mark", .seconds = 15, .script = kOwnDisks + R"sh(
