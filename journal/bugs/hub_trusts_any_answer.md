@@ -17,3 +17,5 @@ Now that also takes a later word from the peer's machine, which the link is aski
 
 Trusting a lone answer only while the hub has said that it is behind, or this side is behind or overloaded, mends the test: its error comes after 9.8 s. But the peers of a healthy hub are rightly silent for long, so nearly every answer then needs a second.
 2,000 idle waiters cost 2,339 packets a second in place of 1,170, and the gather of 8,000 strangers at 150 µs has 1,080 failures in place of none.
+
+**No expected failure shows what remains.** The held answers cannot be told from a slow hub, so no fix could pass such a test. The hub that loses data has not been staged.

@@ -8,6 +8,8 @@
 So the link was offered twice its rate until all were repaired. At the resulting round trip of up to 4.7 s, two losses of the oldest packet used the deadline up.
 
 **Fix.** Nothing replaces what has come through a queue that is far too long. That rule of the window now holds for retransmissions too: they earn no budget then, and once it is spent only the oldest bytes are repeated.
-At 700 kbit/s, 10 of 16 pairs failed before, and none of 72 after.
+At 700 kbit/s, 10 of 16 pairs failed before, and none of 407 after.
 
 **Tests.** `Repairs.LetALongQueueDrainExceptForTheOldestBytes`, and the scenario of this name. Its links slow to 700 kbit/s, since 1 Mbit/s showed nothing in two runs on crowded cores.
+
+With 112 labs on four cores, one pair once failed to meet before its link slowed. One end had probably started over 8.5 s after the other: gaps of 4.2 s were then measured. The two ends now begin together.

@@ -7,7 +7,10 @@ static const std::string kPairs = R"sh(
   # pairs COUNT BYTES
   pairs() {
     for port in $(seq 7001 $((7000 + $1))); do
-      for host in 0 1; do SENNIT_PORT=$port netlab on $host timeout 70 swapper $(netlab addr $((1 - host))):$port $2 >>"$log" & done
+      mkfifo $NETLAB.$port
+      for host in 0 1; do
+        SENNIT_PORT=$port netlab on $host timeout 70 swapper $(netlab addr $((1 - host))):$port $2 $NETLAB.$port $host >>"$log" &
+      done
     done
   }
   # shape RATE QUEUE
