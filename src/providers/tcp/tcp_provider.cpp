@@ -265,9 +265,14 @@ class TcpProvider final : public DatagramProvider {
     const Address peer = connection.peer;
     const bool has_stalled =
         error == ETIMEDOUT && connection.stream.has_written() && connections_.to(peer) == &connection;
+    if (!has_stalled) return connections_.close(connection);
+    const Duration round_trip = connection.stream.round_trip();
     connections_.close(connection);
-    if (!has_stalled) return;
-    if (Connection* fresh = dial({.to = peer}, Segments::small)) connections_.used(*fresh);
+    if (Connection* fresh = dial({.to = peer}, Segments::small)) {
+      // If its handshake fails too, size was not the cause. It must then not win the race when the outage ends.
+      fresh->stream.set_timeout(stall_limit_ + round_trip);
+      connections_.used(*fresh);
+    }
   }
 
   const Secret key_;
