@@ -31,7 +31,7 @@ def train(state: State) -> None:
         optimizer.zero_grad(set_to_none=True)
         if words == ["deleted"] and state.step == 0:
             del state.average
-        if words:
+        if words and "deleted" not in words:
             average.weight.data.lerp_(model.weight.data, 0.1)
         if words[1:] == [str(state.step)] and os.environ["RANK"] == os.environ["SENNIT_JOB_RESTARTS"] == "0":
             os.kill(os.getpid(), signal.SIGKILL)
