@@ -37,6 +37,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_refuses_method_of_each_round](survive_refuses_method_of_each_round.md) | open | A method that each round sets before its use is refused |
 | [python_forgotten_poll_blocks_threads](python_forgotten_poll_blocks_threads.md) | open | A receive that was polled once holds up other threads' receives |
 | [survive_detaches_list_added_before_loop](survive_detaches_list_added_before_loop.md) | open | A list that `train` appends to the state before its loop is detached after a failure |
+| [survive_skips_load_of_reopened_stream](survive_skips_load_of_reopened_stream.md) | fixed | A stream that `train` opens before its loop began again after a failure |
+| [survive_drops_optimizers_patched_step](survive_drops_optimizers_patched_step.md) | fixed | Survivors lost an optimizer's `step` that `train` wraps only once |
+| [survive_refuses_copy_with_stateful_hook](survive_refuses_copy_with_stateful_hook.md) | open | A copy of a model is refused if one of its hooks holds a tensor |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
 | [survive_without_a_round_takes_folder](survive_without_a_round_takes_folder.md) | fixed | A training job that made no round took the folder over |

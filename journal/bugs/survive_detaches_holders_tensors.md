@@ -4,9 +4,7 @@
 
 **Cause.** The commit is loaded before `train`, and again as its loop begins.
 
-**Fix, in part.** The second load leaves an object out whose `state_dict` is still the commit's.
-
-**What is left.** The object must be loaded if `train` has changed it before the loop, if it lies in a model, or if the name is older than its first load. Only its own code knows where the values belong.
+**Failed attempt.** The second load left out an object whose `state_dict` was still the commit's. That [lost the place of a stream](survive_skips_load_of_reopened_stream.md), and was undone.
 Moving the new tensors' elements into the old ones was rejected: if the rounds replace a tensor, the old one may be a constant of the program.
 
-**Tests.** The scenario of this name. `survive_detaches_changed_holders_tensors` is expected to fail.
+**Test.** The scenario of this name is expected to fail.

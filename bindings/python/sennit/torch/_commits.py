@@ -65,7 +65,6 @@ class Commits(Keeper):
         self._resumed: Restored | None = None  # The commit that this call began with, until its loop begins.
         self._resumed_position: Any = None  # The position of that commit.
         self._made: dict[int, Any] = {}  # The data that its loads have made, until the loop begins.
-        self._loaded: set[Inventory] = set()  # Those that have been given that commit.
         self._functions: dict[str, Functions] = {}  # For each inventory, from when the loop begins.
         self._moved_hooks: dict[str, MovedHooks] = {}  # Likewise.
         self._older: Restored | None = None  # That commit, if an earlier release made it, until the next.
@@ -351,9 +350,7 @@ class Commits(Keeper):
         for name, inventory in self._inventories.items():
             if name in restored:
                 reader, made = _formats.reader(inventory, restored), self._made if name == "state" else None
-                is_repeated = inventory in self._loaded
-                records = reader.unpack(restored[name], restored, restored.part < 0, False, made, sharing, is_repeated)
-                self._loaded.add(inventory)
+                records = reader.unpack(restored[name], restored, restored.part < 0, False, made, sharing)
                 wrappers += (each for each in records if inventory.holds(each.parameters[0]))
         if "modes" in restored:
             _set_modes(restored["modes"])

@@ -129,7 +129,7 @@ class Hooks:
         self._first_methods = [
             (each, kinds.methods_of(each)) for each in owners if kinds.kind_of(each) is kinds.ATTRIBUTES
         ]
-        self._new_methods: list[str] = []  # The paths of the modules' methods that this call has set before its loop.
+        self._new_methods: list[str] = []  # The paths of the methods that this call has set before its loop.
         for owner, table in self._tables():
             for number, hook in table.items():
                 if callable(hook):
@@ -178,9 +178,8 @@ class Hooks:
         self._new_methods = [
             f"{self._state.path_of(owner)}.{name}"
             for owner, first in self._first_methods
-            if isinstance(owner, torch.nn.Module)
             for name, each in kinds.methods_of(owner).items()
-            if each is not first.get(name) and getattr(type(owner), name, None)
+            if each is not first.get(name) and getattr(type(owner), name, None) and not kinds.is_scheduled(each)
         ]
         entries = self._named_entries()
         present = {*entries, *self._new_methods}

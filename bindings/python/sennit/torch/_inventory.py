@@ -169,12 +169,10 @@ class Inventory:
         only_trained: bool = False,
         made: dict[int, Any] | None = None,
         sharing: Sharing | None = None,
-        is_repeated: bool = False,
     ) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
         `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers.
-        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit.
-        That one `is_repeated`."""
+        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
         adopted = set(map(id, self._adopted.values()))  # Those stand for other entries.
@@ -218,7 +216,7 @@ class Inventory:
                 kind.put(objects[number], saved)
         holders = [(objects[number], kind, saved) for number, kind, saved in entries if isinstance(kind, kinds.Holder)]
         for own, kind, saved in holders:
-            kind.give_back(own, saved, is_repeated and id(own) in self._untrained)
+            kind.give_back(own, saved)
         for own, kind, saved in holders:
             if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
                 kind.put(own, saved)
@@ -435,7 +433,7 @@ def _require_schedulers(found: list[_Found], others: list[Any]) -> None:
     scheduled = {id(vars(each).get("optimizer")) for each in objects if isinstance(each, kinds.SCHEDULER)}
     for each in found:
         if isinstance(each.value, torch.optim.Optimizer) and id(each.value) not in scheduled:
-            if hasattr(each.value.step, "_wrapped_by_lr_sched") or hasattr(each.value.step, "_with_counter"):
+            if kinds.is_scheduled(each.value.step):
                 raise _refusal(each, f"its scheduler is missing. So {_MAKE_IT_EARLIER}")
 
 

@@ -22,7 +22,6 @@ import torch
 from .. import _values
 from .._hash_tables import check_for_dict, lasting_order
 from ._state import State
-from ._storages import bytes_from
 
 Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 
@@ -366,26 +365,12 @@ class Holder(Kind):
     def lent(self, contents: Any) -> Any:
         return contents[1]
 
-    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
-        """Follows the `put` of all objects. A needless load could replace the tensors that `train` has named."""
-        if not (has_had_it and _digest_of(own.state_dict()) == _digest_of(*saved[1])):
-            own.load_state_dict(*saved[1])
+    def give_back(self, own: Any, saved: Any) -> None:
+        """Follows the `put` of all objects."""
+        own.load_state_dict(*saved[1])
         for each in own, *getattr(own, "__dict__", {}).values():
             if isinstance(each, SCALER) and each.is_enabled():
                 each._per_optimizer_states.clear()  # How far the interrupted step had come.
-
-
-def _digest_of(state_dict: Any) -> Any:
-    def describe(value: Any) -> Any:
-        if kind_of(value) is not DENSE:
-            return to_plain(value) or id(value)
-        elements = torch.empty(value.shape, dtype=value.dtype).copy_(value.detach())
-        return str(value.dtype), tuple(value.shape), value.numel() and hashlib.sha256(bytes_from(elements)).hexdigest()
-
-    try:
-        return _values.dumps(state_dict, to_plain=describe)
-    except (TypeError, ValueError, Refusal):
-        return object()
 
 
 class Attributes(Holder):
@@ -399,7 +384,7 @@ class Attributes(Holder):
     def put(self, own: Any, saved: Any) -> None:
         _set_attributes(own, saved[0])
 
-    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
+    def give_back(self, own: Any, saved: Any) -> None:
         if saved[1]:
             own.set_extra_state(*saved[1])
 
@@ -427,7 +412,7 @@ class Script(Holder):
             if not isinstance(value, torch.nn.Module):
                 own._c.setattr(name, value)
 
-    def give_back(self, own: Any, saved: Any, has_had_it: bool) -> None:
+    def give_back(self, own: Any, saved: Any) -> None:
         pass
 
 
@@ -615,6 +600,11 @@ def _attributes_of(value: Any) -> dict[str, Any]:
 
 def _is_method(owner: Any, name: str, held: Any) -> bool:
     return callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(owner), name, None)))
+
+
+def is_scheduled(step: Any) -> bool:
+    """Whether a scheduler has wrapped this method of an optimizer."""
+    return hasattr(step, "_wrapped_by_lr_sched") or hasattr(step, "_with_counter")
 
 
 def methods_of(owner: Any) -> dict[str, Any]:

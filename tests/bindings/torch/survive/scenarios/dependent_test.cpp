@@ -31,10 +31,8 @@ const Scenarios kTable{
     exact("survive_wraps_forward_twice", "patching", {"patching+in_train"}),
     exact("survive_splits_restored_optimizer_from_model", "tuning",
           {"tuning+before_loop", "tuning+in_round", "tuning+first_call"}),
-    exact("survive_detaches_holders_tensors", "averaging", {"averaging+named"}),
-    still_open(
-        "The loop must load the object again, which replaces its tensors",
-        exact("survive_detaches_changed_holders_tensors", "averaging+changed", {"averaging+changed+named"}, {kDebian})),
+    still_open("The loop loads the object again, which replaces its tensors",
+               exact("survive_detaches_holders_tensors", "averaging", {"averaging+named"}, {kDebian})),
     still_open("A later call's list lies at another place than the commit's",
                exact("survive_detaches_list_added_before_loop", "appending", {"appending+named"}, {kDebian})),
     still_open("A later call leaves out a draw, and so splits the data otherwise",

@@ -108,6 +108,14 @@ static const Scenarios kTable{
       control has 1 '^(OK$|TypeError: .* other functions)'
       has 1 '^OK$'
     )sh"},
+    {.name = "survive_refuses_copy_with_stateful_hook",
+     .open = "A copy of a model is refused if one of its hooks holds a tensor",
+     .script = R"sh(
+      logged $python $here/hidden_state.py CopyWithStatefulHook
+      control has 1 '^(OK$|TypeError: .* other hooks)'
+      has 1 '^OK$'
+    )sh"},
+    {.name = "survive_skips_load_of_reopened_stream", .script = "$python $here/hidden_state.py Reopened"},
     {.name = "survive_loses_layout_of_arrays",
      .versions = {kDebian, kLatestTorch},
      .seconds = 20,

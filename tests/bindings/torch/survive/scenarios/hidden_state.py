@@ -801,6 +801,15 @@ class NewFunctions(Trials):
         for is_replaced in False, True:
             self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), is_replaced)
 
+    def test_a_step_that_only_the_first_call_wraps(self) -> None:
+        def train(state: State) -> None:
+            if state.step == 0:
+                state.optimizer.step = functools.partial(state.optimizer.step)
+            loop(state)
+
+        for is_replaced in False, True:
+            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (2,), is_replaced)
+
     def test_a_new_layers_hook(self) -> None:
         def change(divisor: int, state: State) -> None:
             state.model[1] = nn.Linear(4, 1)
@@ -990,6 +999,44 @@ class Stream:
         while True:
             self.place += 1
             yield self.place
+
+
+class Reopened(Trials):
+    def test_a_stream_that_train_opens_again_goes_on(self) -> None:
+        class File(Stream):
+            def open(self, place: int) -> None:
+                self.items = itertools.count(place + 1)
+
+            def load_state_dict(self, saved: dict[str, int]) -> None:
+                super().load_state_dict(saved)
+                self.open(self.place)
+
+        def train(state: State) -> None:
+            state.stream.open(0)
+            for _ in state.steps(STEPS):
+                state.stream.place += 1
+                step(state, noise() / next(state.stream.items))
+
+        self.expect_exact(train, lambda state: setattr(state, "stream", File()))
+
+
+class CopyWithStatefulHook(Trials):
+    def test_it_is_allowed(self) -> None:
+        class Counter:
+            def __init__(self) -> None:
+                self.calls = torch.zeros(())
+
+            def __call__(self, *_: Any) -> None:
+                self.calls += 1
+
+        def keep(state: State) -> None:
+            state.best = copy.deepcopy(state.model)
+
+        def train(state: State) -> None:
+            state.model[0].register_forward_hook(Counter())
+            loop(state, lambda: keep(state) or noise())
+
+        self.expect_exact(train, keep)
 
 
 class Zipped(Trials):

@@ -1,0 +1,9 @@
+# A copy of a model is refused if one of its hooks holds a tensor
+
+**Found by** a model that tested 0b264fd0, which had caused it. A round made `state.best = deepcopy(model)`, and the next commit was refused with no fault.
+
+**Cause.** The copy's hook has a tensor of its own, so [no hook from before the loop can stand for it](survive_gives_new_module_old_hooks.md).
+
+**Why it is open.** Without the refusal, a failure drops that hook with no error. A commit cannot tell whether the copy will be called again.
+
+**Test.** The scenario of this name is expected to fail.
