@@ -94,6 +94,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [job_ignores_signs_of_teams](job_ignores_signs_of_teams.md) | fixed | A team whose folder was missing began afresh beside its sign |
 | [verify_passes_damaged_ancestors](verify_passes_damaged_ancestors.md) | fixed | A damaged record of ancestors counted as none |
 | [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | open | A commit that was cut short can stop a much later job |
+| [flush_asks_departed_lenders](flush_asks_departed_lenders.md) | open | A team that has only restored is slow to leave after others have left |
 | [unseen_folder_counts_as_empty](unseen_folder_counts_as_empty.md) | fixed | A folder that could not be seen counted as empty |
 | [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |

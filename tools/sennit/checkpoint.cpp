@@ -33,8 +33,12 @@ void add(Stored& stored, FileSystem& files, const Path& folder) {
   }
 }
 
-/// A link to nothing counts, so that it is reported and not passed over.
-bool may_be_folder(const Path& path) { return is_directory(path) || (is_symlink(path) && !exists(path)); }
+/// A link to nothing counts if a job would look there, so that it is reported and not passed over.
+bool may_be_folder(const Path& path) {
+  const std::string name = path.filename();
+  return is_directory(path) ||
+         ((is_checkpoints_folder(name) || team_of_folder(name)) && is_symlink(path) && !exists(path));
+}
 
 /// By the names of their own folders, which may also be given directly.
 std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vector<std::string>& folders) {

@@ -31,7 +31,7 @@ static const std::string kNotice = kOwnDisks + R"sh(
     local node; order=$1; : >$log
     for ((node = 0; node < ${#order}; node++)); do
       TOGETHER=${#order} netlab on ${order:node:1} timeout 150 $sennit run --name job-$((jobs)) -n ${#order} --nodes ${#order} --node-rank $node \
-        --begin --notice USR1 --root h${order:0:1}:7000 $2 -- $python $here/until_notice.py $tmp/own/a "${@:3}" &
+        --begin --notice USR1 --root h${order:0:1}:7000 $2 -- $python $here/until_notice.py "${folder-$tmp/own/a}" "${@:3}" &
       launchers[node]=$!
     done >>$log 2>&1
     ((++jobs))
@@ -446,6 +446,10 @@ static const sennit::test::Scenarios kTable{
     )sh"},
     // Host 0 ends up with the work of all teams, of which some has passed through another heir.
     {.name = "team_on_notice_takes_its_disk", .seconds = 20, .script = kNotice + R"sh(
+      SHRINK=1 begin 0123 '' 2 7; control await 60 4 ^ready
+      take_away 3; notify 1; notify 2; notify 0
+      control $sennit checkpoint verify disk[012]/a
+      rm -r disk?/a
       for step in 8 9; do
         begin 0123 '' 1 $step; control await 60 4 ^ready
         for slot in 3 1 2; do take_away $slot; done
@@ -456,6 +460,10 @@ static const sennit::test::Scenarios kTable{
       on_machines 3210 '' teams; has 4 'restored 9'
     )sh"},
     {.name = "notice_in_recover_takes_disks_copies", .seconds = 30, .script = kNotice + R"sh(
+      SHRINK=1 begin 0123 '' 0 8; control await 60 4 ^ready
+      for slot in 3 1 2; do take_away $slot; done; notify 0
+      on_machines 3210 ''; control has 4 'restored 8'
+      rm -r disk?/a
       begin 0123 '' 0 9; control await 60 4 ^ready
       take_away 3; take_away 1 2; notify 0
       must $sennit checkpoint verify disk0/a
@@ -463,21 +471,33 @@ static const sennit::test::Scenarios kTable{
     )sh"},
     // With this timeout, the restore waits until both spares have enlisted.
     {.name = "folder_keeps_state_from_spares", .script = kNotice + R"sh(
-      touch held
-      SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0 9; control await 60 2 ^ready
-      for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
-      rm held; wait; rm started.*
+      leave_together() {
+        touch held
+        SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0 9; control await 60 2 ^ready
+        control await 60 2 '^a spare waits'
+        for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
+        rm held started.*
+      }
+      folder= leave_together; control await 60 4 '^ready with 9'
+      for host in 2 3; do netlab on $host kill -KILL $(pid_of $host); done; wait
+      leave_together; wait
       on_machines 23 ''; has 2 'restored 9'
     )sh"},
     {.name = "spares_on_notice_take_only_version", .script = kNotice + R"sh(
       on_machines 23 '' 9 flush
-      SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0; control await 60 2 '^ready with 9'
-      take_away 2; take_away 3
-      for host in 0 1; do netlab on $host kill -KILL $(pid_of $host); done; wait
-      on_machines 01 ''; has 2 'restored 9'
+      trial() {
+        SENNIT_PEER_TIMEOUT=100s begin 0123 '--start-with 2' 0; control await 60 2 '^ready with 9'
+        $1 2; $1 3
+        for host in 0 1; do netlab on $host kill -KILL $(pid_of $host); done; wait
+        on_machines 0123 ''
+      }
+      trial notify; control has 2 'restored 9'
+      rm -rf disk[01]/a
+      trial take_away; has 2 'restored 9'
     )sh"},
     {.name = "job_ignores_signs_of_teams", .script = kOwnDisks + R"sh(
       on_machines 01 '' teams 9 flush
+      on_machines 01 '' teams; control has 2 'restored 9'
       for host in 0 1; do mv disk$host/a/team-1 kept$host; done; rm disk1/a/team-1.format-1
       on_machines 01 --keep-going teams; has 0 'in team 1'; has 1 'DataLost.*team-1.format-1'
       mv kept0 disk0/a/team-1; mv disk0/a/team-1/checkpoint{,-mesh}
@@ -509,6 +529,7 @@ static const sennit::test::Scenarios kTable{
         mv away disk
         logged job 40 -n 1 -- $python $here/on_disks.py $folder 0; has 1 'restored 9'
       done
+      ln -s away disk/checkpoint.log; must $sennit checkpoint verify disk
       for name in checkpoint-mesh team-1; do
         control $sennit checkpoint verify disk
         ln -s away disk/$name; $sennit checkpoint verify disk; is $? 1; rm disk/$name

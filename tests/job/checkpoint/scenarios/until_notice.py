@@ -14,11 +14,17 @@ os.write(1, f"pid {slot} {os.getpid()}\n".encode())
 start_together()
 job = sennit.join(survive=True, team_size=int(team_size))
 checkpoint = sennit.Checkpoint(job, folder=folder)
-restored = checkpoint.restore()
-for step in map(int, steps):
-    checkpoint.save(step=step, data=os.urandom(2_500_000))
-os.write(1, f"ready with {restored.get('step')}\n".encode())
-while os.path.exists("held") or not job.should_resize(job.size):
-    time.sleep(0.05)
-job.resize(job.size)
-assert job.recover().has_left
+while True:
+    restored = checkpoint.restore()
+    if steps and job.epoch == 0:
+        checkpoint.save(step=int(steps[0]), data=os.urandom(2_500_000))
+    os.write(1, f"ready with {restored.get('step')}\n".encode())
+    if job.epoch == 0 and os.path.exists("held"):
+        while not job.should_resize():
+            time.sleep(0.05)
+        os.write(1, b"a spare waits\n")
+    while os.path.exists("held") or not job.should_resize(job.size):
+        time.sleep(0.05)
+    job.resize(job.size)
+    if (job.recover(0) if os.environ.get("SHRINK") else job.recover()).has_left:
+        break
