@@ -57,7 +57,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [tcp_blocked_port_is_reported_late](tcp_blocked_port_is_reported_late.md) | open | Over `tcp`, a blocked port is reported late among hundreds of idle sessions |
 | [rare_seeds_break_deadlines](rare_seeds_break_deadlines.md) | partly fixed | Four fresh seeds have a stuck send, a late error or a needless failure |
 | [policer_gives_up_live_peers](policer_gives_up_live_peers.md) | open | Behind a rate limit of 1 MB/s without a queue, live peers are given up |
-| [link_that_slows_gives_up_live_peers](link_that_slows_gives_up_live_peers.md) | fixed | A fast link that slows to 1 Mbit/s amid a transfer can fail a live peer |
+| [link_that_slows_gives_up_live_peers](link_that_slows_gives_up_live_peers.md) | open | A fast link that slows to 1 Mbit/s amid a transfer can fail a live peer |
 | [read_only_shm_ends_surviving_job](read_only_shm_ends_surviving_job.md) | fixed | With a read-only /dev/shm, every surviving job failed |
 | [ctrl_c_runs_rest_of_script](ctrl_c_runs_rest_of_script.md) | fixed | After Ctrl-C, a script ran its next commands and succeeded |
 | [long_round_trip_collapses_for_good](long_round_trip_collapses_for_good.md) | fixed | At a round trip of 130 ms or more, a clean path fell to a few packets for good |

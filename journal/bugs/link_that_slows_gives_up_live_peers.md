@@ -13,3 +13,5 @@ At 700 kbit/s, 10 of 16 pairs failed before, and none of 407 after.
 **Tests.** `Repairs.LetALongQueueDrainExceptForTheOldestBytes`, and the scenario of this name. Its links slow to 700 kbit/s, since 1 Mbit/s showed nothing in two runs on crowded cores.
 
 With 112 labs on four cores, one pair once failed to meet before its link slowed. One end had probably started over 8.5 s after the other: gaps of 4.2 s were then measured. The two ends now begin together.
+
+**The fix is undone, and the bug is open.** With cb4a676d, `readers_fill_owners_memory` ran out of its 300 s in both full runs of the tests, on loaded cores. On quiet ones it took 54 s, as without. That the fix was the cause is not proven.

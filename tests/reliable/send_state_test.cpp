@@ -135,32 +135,5 @@ TEST_F(LatePeer, IsProbedQuicklyAgainWhileTheSameBytesAreLostAndOthersWaitForThe
   EXPECT_LT(network.ack_allowance(), 1ms);
 }
 
-/// 2 MB are lost. Returns how many bytes are repeated after the first repeats have come back in `round_trip`.
-std::size_t second_round_of_repairs(Duration round_trip, Duration path_rtt) {
-  constexpr std::size_t kPacket = 1024;
-  Statistics statistics;
-  NetworkEstimates network{PacketClock(statistics)};
-  Random jitter(1);
-  Time now = Time{} + 1s;
-  SendState out(0, network, jitter, now);
-  out.sent_new(2 << 20, out.next_timestamp(now));
-  std::size_t repeated = 0;
-  for (int round = 0; round < 2; ++round) {
-    const wire::Range all_but_the_first{kPacket, repeated};
-    wire::AckFrame ack{.echo = out.next_timestamp(now)};
-    if (round != 0) ack.sack_blocks = {&all_but_the_first, 1};
-    ack.ack_delay = Duration::zero();
-    now += round_trip;
-    EXPECT_TRUE(out.take(ack, true, now, now, path_rtt));
-    for (repeated = 0; out.must_retransmit(); repeated += kPacket)
-      out.sent_retransmission(kPacket, out.next_timestamp(now));
-  }
-  return repeated;
-}
-
-TEST(Repairs, KeepTheirPaceOnALongPath) { EXPECT_EQ(second_round_of_repairs(2s, 2s), 256U << 10); }
-
-TEST(Repairs, LetALongQueueDrainExceptForTheOldestBytes) { EXPECT_EQ(second_round_of_repairs(2s, 1ms), 1024U); }
-
 }  // namespace
 }  // namespace sennit::reliable

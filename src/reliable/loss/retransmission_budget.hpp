@@ -3,8 +3,7 @@
 //
 // Grants do not bound retransmissions, since those bytes were granted long ago, and one ACK that gets through an
 // overloaded path can report a whole window as lost. While less than two thirds of all packets are lost the budget
-// stays nearly full, and holds nothing back. journal/collapse.md has the measurements. What is delivered through a
-// queue that is far too long earns nothing, since twice that would keep the queue full.
+// stays nearly full, and holds nothing back. journal/collapse.md has the measurements.
 #pragma once
 
 #include <algorithm>

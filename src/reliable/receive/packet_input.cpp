@@ -200,7 +200,7 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
   const Time asked = ack.echo ? std::min(wire::time_of(*ack.echo), now_) : now_;
   const bool proves_life = ack.padded_answer || !rx_.proof_of_life_.in_doubt(active_, asked);
   const wire::Timestamp echoed = active_.out.highest_echo();
-  if (!active_.out.take(ack, newest, arrived_, now_, active_.session->queueing_delay.min_rtt())) {
+  if (!active_.out.take(ack, newest, arrived_, now_)) {
     ++rx_.statistics_.dropped_malformed;
     return;
   }

@@ -45,11 +45,10 @@ bool SendState::may_overdraw(std::size_t packet_payload) const {
 }
 
 // If the oldest bytes are lost again and again, our other retransmissions may be what displaces them: they then go
-// alone. So they do once the budget is spent, until a long queue has drained.
+// alone.
 bool SendState::must_retransmit() const {
-  if (!loss_detector.has_losses() || may_retransmit_ == 0) return false;
-  const bool drains = met_long_queue_ && network_->retransmission_budget().bytes() == 0 && !fixed_policy_;
-  return !(drains || retransmissions_keep_failing()) || loss_detector.first_loss().begin == stream.acknowledged();
+  return loss_detector.has_losses() && may_retransmit_ != 0 &&
+         (!retransmissions_keep_failing() || loss_detector.first_loss().begin == stream.acknowledged());
 }
 
 wire::Timestamp SendState::next_timestamp(Time now, std::uint8_t lane) {
@@ -141,7 +140,7 @@ void SendState::restart_timer(Time now) {
   }
 }
 
-bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, Duration path_rtt) {
+bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time now) {
   const wire::Offset highest = ack.sack_blocks.empty() ? ack.cumulative_ack : ack.sack_blocks.back().end;
   if (highest > sent_) return false;
   if (newest) {
@@ -162,7 +161,6 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     if (ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
-      met_long_queue_ = path_rtt != Duration::zero() && sample > 2 * path_rtt + kMostExtraWait;
       if (stuck_for(now) > kLongStuck) rtt_.forget_if_far_above(sample);
       rtt_.add(sample);
       network_->saw_rtt(sample);
@@ -176,8 +174,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   const std::uint64_t delivered = ack.cumulative_ack >= stream.acknowledged() ? loss_detector.acknowledge(ack) : 0;
   detect_lost(now);
   if (answers || delivered != 0) {
-    // As with the congestion window, nothing replaces what has come through a queue that is far too long.
-    if (!met_long_queue_) network_->retransmission_budget().on_delivered(delivered);
+    network_->retransmission_budget().on_delivered(delivered);
     // An answer is always worth one packet, so that a spent budget stops no stream for good.
     may_retransmit_ = fixed_policy_ ? sent_ : std::max<std::uint64_t>(network_->retransmission_budget().bytes(), 1);
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.

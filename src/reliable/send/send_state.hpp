@@ -65,9 +65,8 @@ class SendState {
   void arm_pto(wire::AckRequest request, Time gone);
 
   /// Takes in the receiver's fields of an ACK frame. `newest` is false if a later frame has overtaken it. Returns false
-  /// if it acknowledges bytes that were never sent. `path_rtt` is the round trip without queues, or 0 if that is
-  /// unknown.
-  bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, Duration path_rtt = {});
+  /// if it acknowledges bytes that were never sent.
+  bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now);
   /// Returns, and forgets, the RTT sample that was taken since the last call, if there is one.
   std::optional<Duration> take_sample() { return std::exchange(sample_, std::nullopt); }
   /// Call when the peer probes us. If all that we have in flight fits one packet and should have arrived, it is
@@ -163,7 +162,6 @@ class SendState {
   /// Whether the probe timeout must run for our next ACK frame until the peer answers it. Set by `insist_on_answer`.
   bool awaits_answer_ = false;
   bool withheld_ = false;
-  bool met_long_queue_ = false;  ///< Whether the latest round trip did.
 };
 
 }  // namespace sennit::reliable

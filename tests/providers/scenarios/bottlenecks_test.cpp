@@ -52,7 +52,10 @@ static const sennit::test::Scenarios kTable{
       trial policer
     )sh"},
 
-    {.name = "link_that_slows_gives_up_live_peers", .seconds = 75, .script = kPairs + R"sh(
+    {.name = "link_that_slows_gives_up_live_peers",
+     .seconds = 75,
+     .open = "Some pairs fail when their fast link slows to 700 kbit/s",
+     .script = kPairs + R"sh(
       always() { shape 700kbit 200kb; pairs 1 4000000; }
       later() { pairs 1 4000000; control await 20 2 ^met; sleep 3; shape 700kbit 200kb; }
       trial() { two_hosts $1$2; $1; nothing_fails_for 30; netlab down; }
