@@ -15,7 +15,7 @@ namespace {
 struct OwnAbi {
   using Handle = int;
   static constexpr Handle kInt = 0x4c000405, kPacked = 0x4c00010f;
-  static constexpr int kThreadMultiple = 3, kNoMemory = 34;
+  static constexpr int kThreadMultiple = 3, kNoMemory = 34, kNobody = -1;
   static const int* unweighted() { return *static_cast<int* const*>(find_in_mpi("MPI_UNWEIGHTED")); }
 };
 
@@ -23,7 +23,7 @@ struct OwnAbi {
 struct StandardAbi {
   using Handle = std::intptr_t;
   static constexpr Handle kInt = 0x209, kPacked = 0x207;
-  static constexpr int kThreadMultiple = 4096, kNoMemory = 39;
+  static constexpr int kThreadMultiple = 4096, kNoMemory = 39, kNobody = -3;
   static const int* unweighted() { return reinterpret_cast<const int*>(10); }
 };
 
@@ -131,6 +131,11 @@ template <class Abi, class Count>
 int exchange(void* buffer, Count count, typename Abi::Handle type, int to, int sent_tag, int from, int wanted_tag,
              typename Abi::Handle group, void* request) {
   const std::int64_t elements = count;
+  // Nothing replaces the data then, and MPICH makes a plain send, which would not keep the copy's datatype alive.
+  if (from == Abi::kNobody) {
+    return call_mpi("PMPI_Isendrecv_c", buffer, elements, type, to, sent_tag, nullptr, std::int64_t{0}, type, from,
+                    wanted_tag, group, request);
+  }
   std::int64_t room = 0, size = 0;
   if (const int error = call_mpi("PMPI_Pack_size_c", elements, type, group, &room)) return error;
   void* const copy = std::malloc(room + 1);
