@@ -1,0 +1,13 @@
+# `sennit run --restart` exits with 0 although a team has crashed amid its work
+
+**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
+
+**Found by** an independent test of a86206d6, made by a model. The other teams were in `finish`, which succeeds without a team that is gone.
+
+**Cause.** The restart finds the job finished, and exits with 0 as an unneeded spare. Its status stands for its predecessor's.
+
+**Failed.** A rank's record kept its team's berth, and an unneeded restart failed unless another rank had that berth. That passed the check. But the farm then exited with 1 after a complete image, since its other teams do a lost team's shots. So the change was undone.
+
+**Why it stays.** Only the program knows whether a lost team's work was its own. `finish` would have to fail once in teams that have not read the event, which would break the rule that a failure stops only its own team.
+
+**Test.** The scenario of this name is an expected failure.
