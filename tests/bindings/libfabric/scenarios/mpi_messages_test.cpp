@@ -214,6 +214,19 @@ static const Scenarios kTable{
       control trial replace 4 plain
       each trial "replace 4" "replace_c 300000"
     )sh"},
+    {.name = "mpich_isendrecv_replace_sends_freed_copy",
+     .cases = {"mpicc", "mpicc_abi"},
+     .versions = {kMpich},
+     .cores = 4,
+     .script = R"sh(
+      . "$here/mpi.sh"
+      [[ $1 == mpicc ]] || mpicc() { mpicc_abi "$@"; }
+      compile mixed_types
+      lab 2
+      trial() { MALLOC_PERTURB_=90 passes '^0 wrong' across 30 h0:1,h1:1 -np 2 $program "$@"; }
+      control trial line 300000 plain
+      each trial "line 20000" "line 300000"
+    )sh"},
     {.name = "mpich_mrecv_from_any_rank_crashes", .versions = {kMpich}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile mrecv_from_any

@@ -63,6 +63,22 @@ static void shift_subarray(int has_large_count) {
 #endif
 }
 
+static void shift_along_line(void) {
+#if MPI_VERSION >= 4
+  const int left = rank > 0 ? rank - 1 : MPI_PROC_NULL, right = rank < size - 1 ? rank + 1 : MPI_PROC_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (is_plain) {
+    MPI_Sendrecv_replace(own, ints, MPI_INT, right, 0, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  } else {
+    MPI_Isendrecv_replace(own, ints, MPI_INT, right, 0, left, 0, MPI_COMM_WORLD, &request);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  for (int i = 0; i < ints; ++i) wrong += own[i] != (rank > 0 ? left : rank) * kStep + i;
+#else
+  MPI_Abort(MPI_COMM_WORLD, 2);
+#endif
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -79,6 +95,8 @@ int main(int argc, char** argv) {
     for (int root = 0; root < 2; ++root) broadcast_column(root);
   } else if (strcmp(argv[1], "allgatherv") == 0) {
     gather_rows();
+  } else if (strcmp(argv[1], "line") == 0) {
+    shift_along_line();
   } else {
     shift_subarray(strcmp(argv[1], "replace_c") == 0);
   }
