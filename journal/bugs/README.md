@@ -945,3 +945,5 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 - [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) is open.
 - [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) is open.
 - [mpich_isendrecv_replace_sends_freed_copy](mpich_isendrecv_replace_sends_freed_copy.md) is fixed.
+- [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) is open.
+- [bequest_fills_disks_that_stay](bequest_fills_disks_that_stay.md) is open.
