@@ -354,3 +354,15 @@ Models that had not written them found these. The testers' own checks pass, exce
 - `survive_commits_amid_async_collective` lacked the large tensor. Under load it could pass without meeting its fault, as could `torch_ctrl_c_becomes_runtime_error`. The first now has that tensor, and its late rank waits until the other has packed its commit. The second sends its signal only once `backward` has its gradients.
 - `spare_leaves_job_that_never_began` has no restart, growth or control.
 - The program `long_step` no longer demands notice at its first `should_resize`.
+
+## Guards against hangs that measured the machine
+
+CI failed in `python_polling_threads_lose_messages/16` and `python_thread_amid_recover/free_2000`. Both ran out of their total time, 42 and 120 s, while they were still advancing: the second had reached epoch 1,292 of 2,000 in recoveries of under 0.3 s each.
+
+The first guess was a slowdown from the latest fixes of the transport, and the second was load from other work. Both were wrong. On an idle machine both tests failed in every run, also on a86206d6, which had passed CI some hours before.
+A byte that went through pipes to another core and back took 146 µs on that machine, against 8 µs on one core. These programs pass the GIL between threads all the time, so they mostly measure that. Shortened runs of c69290e7 were about as slow as a86206d6's.
+
+The tests are about lost messages and a crash, and nothing promises a rate. So each program now ends itself if one step takes 10 s: a batch of ten messages, a recovery, or its end. The old limits let a single stall of over 30 s pass on a quick machine.
+The status of the job now counts too. The messages, threads, recoveries and verdicts are the same. `python_collector_deadlocks_loop` already had such a guard, of 12 s, and had twice run out of its total of 45 s. That guard now covers its exit too, and the total is gone.
+
+**What is weaker.** A product that is uniformly slower now passes these three, up to the ten minutes of every scenario.

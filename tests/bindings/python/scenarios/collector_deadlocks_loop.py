@@ -36,7 +36,6 @@ async def main():
         await arrival
         while claimed := await ours.peek(theirs.address, NEWS, claim=True):
             await ours.discard(claimed)
-    faulthandler.cancel_dump_traceback_later()
     print("finished")
 
 

@@ -21,12 +21,12 @@ static const sennit::test::Scenarios kTable{
       logged job 30 -n 2 -- "$python" "$here/interrupt_shifts_collectives.py" $*; has + interrupted; has 0 WRONG
     )sh"},
 
-    // The collector may free a request at any point of an event loop.
+    // The collector may free a request at any point of an event loop. The program ends itself if it stalls.
     {.name = "python_collector_deadlocks_loop",
      .cases = {"plain", "cycle"},
      .seconds = 40,
      .cores = sennit::test::kOwnCores,  // It must be woken thousands of times.
-     .script = "logged py 45 collector_deadlocks_loop.py $1; has + finished"},
+     .script = R"sh(must logged "$python" "$here/collector_deadlocks_loop.py" $1; has + finished)sh"},
 
     // Survivors that call `next_event` after a failure still recover.
     {.name = "python_next_event_closed_by_failure", .cases = {"quiet", "events"}, .script = R"sh(
@@ -39,19 +39,20 @@ static const sennit::test::Scenarios kTable{
       is "$(job 40 -n 2 -- "$python" "$here/next_write_races_loop.py" $1)" 0
     )sh"},
 
-    // So many threads poll for messages, and each message comes once.
+    // So many threads poll for messages, and each message comes once. The program ends itself if it stalls.
     {.name = "python_polling_threads_lose_messages", .cases = {"1", "16"}, .seconds = 40, .script = R"sh(
-      job 42 -n 2 -- "$python" "$here/polling_threads_lose_messages.py" $1 >$log
+      must logged "$sennit" run -n 2 -- "$python" "$here/polling_threads_lose_messages.py" $1
       has 1 '; 0 were never received, and 0 came again$'
     )sh"},
 
-    // Threads may post during a recovery. Freed memory is overwritten, so that its use shows sooner.
+    // Threads may post during a recovery. Freed memory is overwritten, so that its use shows sooner. The program ends
+    // itself if it stalls.
     {.name = "python_thread_amid_recover",
      .cases = {"locked 100", "free 2000"},
-     .seconds = 20,
+     .seconds = 100,
      .cores = 4,
      .script = R"sh(
       export MALLOC_PERTURB_=165 GLIBC_TUNABLES=glibc.malloc.tcache_count=0
-      logged job 120 -n 3 -- "$python" "$here/thread_amid_recover.py" $*; has 3 finished
+      must logged "$sennit" run -n 3 -- "$python" "$here/thread_amid_recover.py" $*; has 3 finished
     )sh"},
 };

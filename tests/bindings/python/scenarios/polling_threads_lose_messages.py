@@ -3,6 +3,7 @@ docs/api.md says."""
 
 import collections
 import random
+import signal
 import sys
 import threading
 import time
@@ -12,6 +13,7 @@ import numpy as np
 import sennit
 
 COUNT, WORKERS, TAG = 30000, int(sys.argv[1]), 1
+STALL_SECONDS = 10  # The alarm kills a rank that has got no further for so long.
 job = sennit.join()
 got, stopping = [], False
 
@@ -29,6 +31,7 @@ def work():
 
 if job.rank == 1:
     for first in range(0, COUNT, 10):
+        signal.alarm(STALL_SECONDS)
         for send in [job.send(0, TAG, np.full(4, first + i)) for i in range(10)]:
             send.wait()
         time.sleep(random.random() * 0.004)
@@ -38,6 +41,7 @@ else:
     for thread in threads:
         thread.start()
     job.barrier()
+    signal.alarm(STALL_SECONDS)
     time.sleep(1)
     stopping = True
     for thread in threads:

@@ -3,11 +3,14 @@
 import contextlib
 import faulthandler
 import os
+import signal
 import sys
 import threading
 import time
 
 import sennit
+
+STALL_SECONDS = 10  # The alarm kills a rank that has got no further for so long.
 
 faulthandler.enable()
 job = sennit.join(survive=True)
@@ -25,6 +28,7 @@ def beat():
 threads = [threading.Thread(target=beat) for _ in range(4)]
 for thread in threads:
     thread.start()
+signal.alarm(STALL_SECONDS)
 while job.epoch < epochs:
     try:
         job.barrier()
@@ -34,6 +38,7 @@ while job.epoch < epochs:
     except sennit.PeerFailed:
         with turn:
             job.recover()
+        signal.alarm(STALL_SECONDS)
 stopping = True
 for thread in threads:
     thread.join()
