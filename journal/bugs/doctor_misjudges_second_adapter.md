@@ -8,5 +8,8 @@
 
 **Test.** The scenario of this name.
 
-**What is left.** A run still tries one pair of adapters, and the survey only first ones. A doctor also answers only the address that it was given, so naming an adapter outside the list fails, although the remedy then prints the right address.
-Both need the doctors to exchange their lists of addresses, which was not tried. The expected failures are `doctor_tries_only_one_adapter` and `doctor_needs_adapters_own_address`.
+**The other links.** A run still tried one pair of adapters, and the survey only first ones, so a dead second link passed. Naming an adapter outside the list made a sound path seem blocked.
+Each doctor now greets the other from all its adapters, with the signed list of those that its jobs would use, and then tries each link. The survey does the same with gathered lists.
+The tests are `doctor_tries_only_one_adapter`, `doctor_needs_adapters_own_address` and `survey_tries_only_one_adapter`.
+
+**Cost.** A dead link takes the doctor 10 s, and the survey 2 s for each pair.

@@ -47,12 +47,12 @@ Findings examine_path_to_host(const Options& options, Settings settings) try {
   const std::vector<std::string> adapters = split_interfaces(without_adapters_that_are_down(settings.interface));
   const auto facing = std::ranges::find_if(
       adapters, [&](const std::string& each) { return choose_interface(interfaces, each).subnet_contains(other); });
-  if (facing != adapters.end()) settings.interface = *facing;
-  const Address here = choose_interface(interfaces, settings.interface).address;
+  const Link named{facing != adapters.end() ? static_cast<std::size_t>(facing - adapters.begin()) : 0, other};
+  const Address here = choose_interface(interfaces, adapters[named.adapter]).address;
   if (other == Address{here.ip, settings.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   settings.port_range.reserved = other.port;  // The other doctor may be on this machine.
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());
-  return examine_path(settings, other, std::chrono::seconds(options.wait_seconds));
+  return examine_path(settings, named, std::chrono::seconds(options.wait_seconds));
 } catch (const Error& error) {
   return {{"path", Grade::problem, error.what(), "name another machine, by its address if need be, and a free --port"}};
 }

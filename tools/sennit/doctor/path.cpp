@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/obstacles.hpp"
 #include "doctor/prober.hpp"
+#include "job/bootstrap/hosts.hpp"
 #include "providers/burst_cutter.hpp"
 #include "providers/udp/socket.hpp"
 #include "sennit/status.hpp"
@@ -24,20 +25,21 @@ const char* providers_for(Network network) { return network == Network::tcp ? "s
 
 class PathExamination {
  public:
-  PathExamination(const Settings& settings, const Address& other)
+  PathExamination(const Settings& settings, const Link& named)
       : settings_(settings),
         network_(network_of(settings)),
         alternative_(network_ == Network::tcp ? Network::udp : Network::tcp),
         prober_(network_, settings),
-        here_(prober_.address()),
-        other_(other),
-        limits_(prober_.limits()) {
-    prober_.turn_to(other);
+        named_(named.other) {
     try {
-      by_alternative_.emplace(alternative_, settings).turn_to(other);
+      by_alternative_.emplace(alternative_, settings);
     } catch (const Error&) {
-      return;  // Something else has that port.
+      by_alternative_.reset();  // Something else has that port.
     }
+    turn_to(named);
+    if (bootstrap::is_this_machine(named_)) return;  // The other adapters may be the other doctor's.
+    prober_.open_unlisted_adapters();
+    if (by_alternative_) by_alternative_->open_unlisted_adapters();
   }
 
   Findings run(Duration patience) {
@@ -45,42 +47,93 @@ class PathExamination {
     Findings findings = compare_sides();
     if (cannot_understand_other()) return findings;
     if (!passes) {
-      findings.push_back(alternative_passes() ? explain_blocked_network() : explain_silence());
+      findings.push_back(explain_failure());
       return findings;
     }
-    findings.insert(findings.begin(), {"path", Grade::ok,
-                                       fmt::format("{} passes both ways between {} and {}", name_of(network_),
-                                                   here_.to_string(), other_.to_string())});
-    try {
-      if (network_ == Network::tcp) {
-        std::ranges::move(check_connection(), std::back_inserter(findings));
-      } else {
-        findings.push_back(check_loss());
-        const std::size_t packet_bytes = largest_packet();
-        findings.push_back(check_mtu(packet_bytes));
-        findings.push_back(check_bursts(packet_bytes));
-      }
-    } catch (const FellSilent&) {
-      findings.push_back({"path", Grade::problem, "the other side fell silent in mid-test",
-                          "if it was not stopped, look for a flapping link or a firewall that limits the rate of UDP"});
-    }
+    findings.insert(findings.begin(), report_contact());
+    measure(findings);
+    const Link first = link_;
+    try_other_links(findings);
+    turn_to(first);
     prober_.finish();
     return findings;
   }
 
  private:
+  void turn_to(const Link& link) {
+    link_ = link;
+    here_ = prober_.addresses()[link.adapter];
+    other_ = link.other;
+    limits_ = prober_.limits(link.adapter);
+    prober_.turn_to(link);
+    if (by_alternative_) by_alternative_->turn_to(link);
+  }
+
+  void try_other_links(Findings& findings) {
+    if (others_adapters().empty()) return;
+    const Link tried = link_;
+    const std::vector<Link> links = prober_.links_to(others_adapters());
+    for (const Link& link : links) {
+      if (link == tried) continue;
+      turn_to(link);
+      const bool passes = make_contact(kSilence);
+      findings.push_back(passes ? report_contact() : explain_failure());
+      if (passes) measure(findings);
+    }
+    for (std::size_t adapter = 0; adapter < prober_.addresses().size(); ++adapter) {
+      if (adapter == tried.adapter || std::ranges::count(links, adapter, &Link::adapter) != 0) continue;
+      findings.push_back({"path", Grade::note,
+                          fmt::format("{} was not tried, since the other side lists no adapter for it",
+                                      host_text(prober_.addresses()[adapter])),
+                          "try it with a machine that does"});
+    }
+  }
+
+  Finding report_contact() const {
+    return {
+        "path", Grade::ok,
+        fmt::format("{} passes both ways between {} and {}", name_of(network_), here_.to_string(), other_.to_string())};
+  }
+
+  Finding explain_failure() const { return alternative_passes() ? explain_blocked_network() : explain_silence(); }
+
+  void measure(Findings& findings) try {
+    if (network_ == Network::tcp) {
+      std::ranges::move(check_connection(), std::back_inserter(findings));
+    } else {
+      findings.push_back(check_loss());
+      const std::size_t packet_bytes = largest_packet();
+      findings.push_back(check_mtu(packet_bytes));
+      findings.push_back(check_bursts(packet_bytes));
+    }
+  } catch (const FellSilent&) {
+    findings.push_back({"path", Grade::problem, "the other side fell silent in mid-test",
+                        "if it was not stopped, look for a flapping link or a firewall that limits the rate of UDP"});
+  }
+
   /// Returns whether the job's protocol passes. Meanwhile it tries the other, which shows that the other doctor runs.
+  /// If the other's jobs turn out not to use the address, it goes on with the first adapters.
   bool make_contact(Duration patience) {
     bool was_heard = false;
     for (Time end = deadline_after(now(), patience); now() < end;) {
+      prober_.greet(named_);
       prober_.make_contact(kContactTurn);
+      if (by_alternative_ && !prober_.was_answered()) {
+        by_alternative_->greet(named_);
+        by_alternative_->make_contact(kContactTurn / 10);
+      }
+      if (const auto listed = others_adapters(); !listed.empty() && std::ranges::count(listed, other_) == 0) {
+        turn_to({0, listed.front()});
+        end = now() + kSilence;
+      }
       if (prober_.was_answered()) return true;
-      if (by_alternative_) by_alternative_->make_contact(kContactTurn / 10);
       if ((alternative_passes() || cannot_understand_other()) && !std::exchange(was_heard, true))
         end = now() + kWaitOnceHeard;
     }
     return false;
   }
+
+  std::vector<Address> others_adapters() const { return other_side().value_or(Prober::Other{}).adapters; }
 
   bool alternative_passes() const { return by_alternative_ && by_alternative_->was_answered(); }
 
@@ -136,17 +189,22 @@ class PathExamination {
   }
 
   Finding explain_silence() const {
-    const std::optional<Prober::Other>& other = prober_.other();
-    if (other && other->was_probed) {
+    const std::optional<bool> was_probed = prober_.other_was_probed();
+    if (was_probed.value_or(false)) {
       return {"path", Grade::problem,
               fmt::format("packets from {} arrive at port {}, but not at a port that a rank would take",
                           other_.to_string(), here_.port),
               "a firewall opens too few ports: " + remedy_for_firewall()};
     }
-    if (other) {
+    if (was_probed.has_value()) {
       return {"path", Grade::problem,
               fmt::format("packets from {} arrive here, but ours do not get there", other_.to_string()),
               "a firewall here or there blocks that direction: " + remedy_for_firewall()};
+    }
+    if (!others_adapters().empty() && !alternative_passes()) {
+      return {"path", Grade::problem, fmt::format("nothing came from {} to {}", other_.to_string(), here_.to_string()),
+              "the other doctor runs, so check those adapters' cables, switch ports and routes, or else " +
+                  remedy_for_firewall()};
     }
     return {"path", Grade::problem, fmt::format("nothing came from {}", other_.to_string()),
             fmt::format("run `sennit doctor {}` there at the same time, with that address as its interface. If you "
@@ -223,14 +281,16 @@ class PathExamination {
   Network network_, alternative_;
   Prober prober_;
   std::optional<Prober> by_alternative_;
+  const Address named_;  ///< The address that the user gave.
+  Link link_;            ///< The one that is being tried. The rest is about it too.
   Address here_, other_;
   ProviderLimits limits_;
 };
 
 }  // namespace
 
-Findings examine_path(const Settings& settings, const Address& other, Duration patience) {
-  return PathExamination(settings, other).run(patience);
+Findings examine_path(const Settings& settings, const Link& named, Duration patience) {
+  return PathExamination(settings, named).run(patience);
 }
 
 }  // namespace sennit::tool::doctor

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "doctor/finding.hpp"
-#include "sennit/address.hpp"
+#include "doctor/prober.hpp"
 #include "sennit/settings.hpp"
 
 namespace sennit::tool::doctor {
 
-/// Tries the path from `Settings::port` here to the doctor at `other`, waiting so long for that to start.
-Findings examine_path(const Settings& settings, const Address& other, Duration patience);
+/// Meets the other doctor over this link, waiting so long for it to start. Then tries each link that a job would use
+/// between the two machines, from `Settings::port` here.
+Findings examine_path(const Settings& settings, const Link& named, Duration patience);
 
 }  // namespace sennit::tool::doctor

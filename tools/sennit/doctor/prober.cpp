@@ -13,6 +13,7 @@
 #include "base/wire_version.hpp"
 #include "providers/tcp/tcp_provider.hpp"
 #include "providers/udp/udp_provider.hpp"
+#include "sennit/status.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
@@ -46,19 +47,76 @@ double lost_segments(const tcp_info& account) { return double(account.tcpi_total
 Network network_of(const Settings& settings) { return tcp::is_selected(settings) ? Network::tcp : Network::udp; }
 
 Prober::Prober(Network network, const Settings& settings)
-    : settings_(settings), key_(job_key(settings)), nonce_(unguessable_number()), proof_(sign(nonce_)) {
-  if (settings.port != 0) listeners_.push_back(open(network, settings, settings.port));
-  listeners_.push_back(open(network, settings, 0));
-  sender_ = open(network, settings, 0);
+    : network_(network), settings_(settings), key_(job_key(settings)), nonce_(unguessable_number()) {
+  const std::vector<Interface> interfaces = list_interfaces();
+  for (const std::string& entry : split_interfaces(without_adapters_that_are_down(settings.interface))) {
+    const Interface interface = choose_interface(interfaces, entry);
+    if (listed_ == kMostAdapters || std::ranges::count(listed_ips_, interface.address.ip) != 0) continue;
+    adapters_.push_back(open_adapter(interface));
+    listed_ips_[listed_++] = interface.address.ip;
+  }
+  proof_ = sign(nonce_, listed_ips_);
 }
 
-void Prober::turn_to(const Address& other) {
-  welcome(other);
-  target_ = other;
-  other_.reset();
+Prober::Adapter Prober::open_adapter(const Interface& interface) const {
+  Settings settings = settings_;
+  settings.interface = host_text(interface.address);
+  Adapter adapter{interface};
+  if (settings.port != 0) adapter.listeners.push_back(open(network_, settings, settings.port));
+  adapter.listeners.push_back(open(network_, settings, 0));
+  adapter.sender = open(network_, settings, 0);
+  return adapter;
+}
+
+void Prober::open_unlisted_adapters() {
+  for (const Interface& interface : list_interfaces()) {
+    if (interface.is_internal() || interface.address.is_ipv4() != target_.other.is_ipv4() ||
+        std::ranges::count(listed_ips_, interface.address.ip) != 0)
+      continue;
+    try {
+      adapters_.push_back(open_adapter(interface));
+    } catch (const Error&) {
+      continue;  // No job needs it.
+    }
+  }
+}
+
+std::vector<Address> Prober::addresses() const {
+  std::vector<Address> all;
+  for (const Adapter& adapter : std::span(adapters_).first(listed_))
+    all.push_back(adapter.listeners.front()->address());
+  return all;
+}
+
+std::vector<Link> Prober::links_to(std::span<const Address> others) const {
+  std::vector<Link> links;
+  for (std::size_t own = 0; own < listed_; ++own) {
+    const Interface& interface = adapters_[own].interface;
+    const auto near =
+        std::ranges::find_if(others, [&](const Address& each) { return interface.subnet_contains(each); });
+    const std::size_t partner =
+        own != 0 && near != others.end() && !(own < others.size() && interface.subnet_contains(others[own]))
+            ? static_cast<std::size_t>(near - others.begin())
+            : own;
+    if (partner < others.size() && others[partner].is_ipv4() == interface.address.is_ipv4())
+      links.push_back({own, others[partner]});
+  }
+  return links;
+}
+
+void Prober::turn_to(const Link& link) {
+  welcome(link.other);
+  target_ = link;
+  other_was_probed_.reset();
   sent_at_.clear();
   round_trips_.clear();
-  was_probed_ = other_finished_ = false;
+  was_probed_ = false;
+}
+
+void Prober::greet(const Address& other) {
+  for (const Adapter& adapter : adapters_) {
+    if (adapter.interface.address.is_ipv4() == other.is_ipv4()) send(adapter, other, Kind::greeting, 0);
+  }
 }
 
 bool Prober::make_contact(Duration timeout, std::size_t packet_bytes) {
@@ -82,7 +140,7 @@ std::optional<std::vector<Duration>> Prober::run(const Trial& trial) {
 }
 
 std::optional<Prober::HiddenFaults> Prober::examine_connection(std::size_t segments) {
-  const auto account = [this] { return account_of(tcp::socket_to(*sender_, target_)); };
+  const auto account = [this] { return account_of(tcp::socket_to(*adapters_[target_.adapter].sender, target_.other)); };
   double sent = 0, lost = 0;
   tcp_info before = account();
   for (const Time end = now() + kSilence; sent < double(segments) && now() < end;) {
@@ -98,7 +156,7 @@ std::optional<Prober::HiddenFaults> Prober::examine_connection(std::size_t segme
   HiddenFaults faults{.loss_percent = 100 * (1 - arriving * arriving)};
   if (faults.loss_percent >= kHeavyLossPercent) return faults;
   // After a stall, the provider or the kernel takes smaller segments. That is sound only if a router has asked for it.
-  const bool passes = make_contact(kSilence, limits().packet_bytes);
+  const bool passes = make_contact(kSilence, limits(target_.adapter).packet_bytes);
   const tcp_info last = account();
   if (!passes || (last.tcpi_snd_mss < before.tcpi_snd_mss && last.tcpi_pmtu == before.tcpi_pmtu))
     faults.dropped_bytes = before.tcpi_pmtu;
@@ -106,8 +164,8 @@ std::optional<Prober::HiddenFaults> Prober::examine_connection(std::size_t segme
 }
 
 void Prober::finish() {
-  for (int farewells = 0; farewells < kFarewells && other_ && now() < last_heard_ + kSilence;) {
-    send(target_, Kind::finished, 0);
+  for (int farewells = 0; farewells < kFarewells && now() < last_heard_ + kSilence;) {
+    send(adapters_[target_.adapter], target_.other, Kind::finished, 0);
     for (const Time end = now() + kRepeatGap; now() < end;) serve();
     if (other_finished_) ++farewells;
   }
@@ -116,47 +174,56 @@ void Prober::finish() {
 void Prober::probe(const Trial& trial, Duration patience) {
   const std::uint64_t first = probes_;
   while (probes_ < first + trial.packets_per_burst) sent_at_.emplace(probes_++, now());
-  send(target_, trial.both_ways ? Kind::probe_for_echo : Kind::probe, first, trial.packet_bytes,
-       trial.packets_per_burst);
+  send(adapters_[target_.adapter], target_.other, trial.both_ways ? Kind::probe_for_echo : Kind::probe, first,
+       trial.packet_bytes, trial.packets_per_burst);
   const Time end = now() + patience;
   do {
     serve();
   } while (now() < end && !round_trips_.contains(probes_ - 1));
 }
 
-void Prober::send(const Address& to, Kind kind, std::uint64_t first_number, std::size_t packet_bytes,
-                  std::size_t packets) {
+void Prober::send(const Adapter& from, const Address& to, Kind kind, std::uint64_t first_number,
+                  std::size_t packet_bytes, std::size_t packets) {
   packet_bytes = std::max(packet_bytes, sizeof(Header));
   std::vector<std::byte> bytes(packet_bytes * packets);
   for (std::size_t i = 0; i < packets; ++i) {
-    store(&bytes[i * packet_bytes],
-          Header{kMagic, nonce_, proof_, first_number + i, sender_->address().port, listeners_.back()->address().port,
-                 kind, network_of(settings_), static_cast<bool>(settings_.encrypt), was_probed_});
+    store(&bytes[i * packet_bytes], Header{kMagic, nonce_, listed_ips_, proof_, first_number + i,
+                                           from.sender->address().port, from.listeners.back()->address().port, kind,
+                                           network_of(settings_), static_cast<bool>(settings_.encrypt), was_probed_});
   }
   const BurstPiece piece{bytes};
   const Burst burst{to, {&piece, 1}, packet_bytes};
-  sender_->send({&burst, 1});
+  from.sender->send({&burst, 1});
 }
 
 // The sender is read too, since that is when `tcp` completes its connections.
 void Prober::serve() {
-  const std::array providers{listeners_.front().get(), listeners_.back().get(), sender_.get()};
-  std::array<pollfd, std::tuple_size_v<decltype(providers)>> watched{};
-  std::ranges::transform(providers, watched.begin(),
-                         [](auto* each) { return pollfd{each->wait_descriptor(), POLLIN, 0}; });
-  if (std::ranges::all_of(providers, &DatagramProvider::prepare_to_sleep)) ::poll(watched.data(), watched.size(), 1);
+  const auto providers_of = [](const Adapter& adapter) {
+    return std::array{adapter.listeners.front().get(), adapter.listeners.back().get(), adapter.sender.get()};
+  };
+  std::vector<pollfd> watched;
+  bool may_sleep = true;
+  for (const Adapter& adapter : adapters_) {
+    for (DatagramProvider* provider : providers_of(adapter)) {
+      watched.push_back({provider->wait_descriptor(), POLLIN, 0});
+      may_sleep = may_sleep && provider->prepare_to_sleep();
+    }
+  }
+  if (may_sleep) ::poll(watched.data(), watched.size(), 1);
   std::array<Arrival, 8> arrivals;
-  for (DatagramProvider* provider : providers) {
-    for (const Arrival& arrival : std::span(arrivals).first(provider->receive(arrivals))) {
-      if (arrival.bounced || arrival.packet_bytes == 0 || !welcome_.contains(Address{arrival.from.ip})) continue;
-      for (std::size_t at = 0; at < arrival.bytes.size(); at += arrival.packet_bytes)
-        take(arrival, arrival.bytes.subspan(at, std::min(arrival.packet_bytes, arrival.bytes.size() - at)));
+  for (const Adapter& adapter : adapters_) {
+    for (DatagramProvider* provider : providers_of(adapter)) {
+      for (const Arrival& arrival : std::span(arrivals).first(provider->receive(arrivals))) {
+        if (arrival.bounced || arrival.packet_bytes == 0 || !welcome_.contains(Address{arrival.from.ip})) continue;
+        for (std::size_t at = 0; at < arrival.bytes.size(); at += arrival.packet_bytes)
+          take(adapter, arrival, arrival.bytes.subspan(at, std::min(arrival.packet_bytes, arrival.bytes.size() - at)));
+      }
     }
   }
 }
 
-void Prober::take(const Arrival& arrival, ConstBytes packet) {
-  const bool is_from_target = arrival.from.ip == target_.ip;
+void Prober::take(const Adapter& at, const Arrival& arrival, ConstBytes packet) {
+  const bool is_from_target = arrival.from.ip == target_.other.ip;
   const auto magic = packet.size() >= sizeof kMagic ? load<std::uint64_t>(packet.data()) : 0;
   if (is_from_target && !other_ && magic != kMagic && magic << 8 == kMagic << 8) other_ = Other{};
   if (magic != kMagic || packet.size() < sizeof(Header)) return;
@@ -164,20 +231,31 @@ void Prober::take(const Arrival& arrival, ConstBytes packet) {
   if (header.source_port != arrival.from.port) return;  // NAT has changed it, and would change a rank's.
   const bool is_probe = header.kind == Kind::probe || header.kind == Kind::probe_for_echo;
   if (is_probe) {
-    send({arrival.from.ip, header.answer_port}, Kind::answer, header.number,
+    send(at, {arrival.from.ip, header.answer_port}, Kind::answer, header.number,
          header.kind == Kind::probe ? 0 : packet.size());
   }
-  if (!is_from_target) return;
-  was_probed_ |= is_probe;
   other_finished_ |= header.kind == Kind::finished;
+  last_heard_ = now();
+  if (!is_from_target) return;
+  if (!other_ || !other_->has_same_key) take_introduction(header);
+  if (&at != &adapters_[target_.adapter]) return;
+  was_probed_ |= is_probe;
   if (header.kind == Kind::answer && sent_at_.contains(header.number))
     round_trips_.emplace(header.number, arrival.at.value_or(now()) - sent_at_.at(header.number));
-  last_heard_ = now();
-  other_ = Other{.has_same_version = true,
-                 .has_same_key = (other_ && other_->has_same_key) || same_signature(header.proof, sign(header.nonce)),
-                 .encrypts = header.encrypts != 0,
-                 .network = header.network,
-                 .was_probed = header.was_probed != 0};
+  other_was_probed_ = header.was_probed != 0;
+}
+
+void Prober::take_introduction(const Header& header) {
+  Other other{.has_same_version = true,
+              .has_same_key = same_signature(header.proof, sign(header.nonce, header.adapters)),
+              .encrypts = header.encrypts != 0,
+              .network = header.network};
+  for (const Ip& ip : header.adapters) {
+    if (!other.has_same_key || ip == Ip{}) break;
+    other.adapters.push_back({ip, target_.other.port});
+    welcome(other.adapters.back());
+  }
+  other_ = std::move(other);
 }
 
 }  // namespace sennit::tool::doctor

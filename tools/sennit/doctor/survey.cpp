@@ -22,6 +22,8 @@ constexpr std::size_t kPairsAtOnce = 8;
 constexpr int kExchanges = 6;
 constexpr std::size_t kLossProbes = 200;
 constexpr std::size_t kPairsListed = 20;
+// A hundred probes go out in this time.
+constexpr Duration kContactTry = std::chrono::seconds(1);
 
 struct Card {
   Address address;
@@ -29,8 +31,9 @@ struct Card {
 };
 
 struct ProberCard {
-  Address address;
-  std::size_t packet_bytes = 0;
+  std::size_t adapters = 0;
+  std::array<Address, kMostAdapters> addresses{};
+  std::array<std::size_t, kMostAdapters> packet_bytes{};
 };
 
 struct Pair {
@@ -39,9 +42,13 @@ struct Pair {
   Errc failure = Errc::ok;
   double loss_percent = 0;
   std::size_t dropped_bytes = 0;  ///< A size of packet that both machines would use, and that never passes.
+  Address silent_adapter{};  ///< One of the second machine's further adapters that does not answer, if there is any.
 
   bool is_direct() const { return failure == Errc::ok && path.kind == PeerPath::Kind::direct; }
-  bool is_sound() const { return is_direct() && loss_percent < kNotableLossPercent && !drops_large_packets(); }
+  bool is_sound() const {
+    return is_direct() && !has_dead_link() && loss_percent < kNotableLossPercent && !drops_large_packets();
+  }
+  bool has_dead_link() const { return silent_adapter != Address{}; }
   bool loses_heavily() const { return loss_percent >= kHeavyLossPercent; }
   bool drops_large_packets() const { return dropped_bytes != 0; }
   bool broken() const { return failure != Errc::ok || path.kind == PeerPath::Kind::detour; }
@@ -107,15 +114,16 @@ class Surveyor {
     settings.port = 0;
     std::optional<Prober> prober;
     if (own_) prober.emplace(network_of(settings), settings);
-    const std::vector<ProberCard> cards =
-        job_.all_gather(prober ? ProberCard{prober->address(), prober->limits().packet_bytes} : ProberCard{});
+    const std::vector<ProberCard> cards = job_.all_gather(prober ? card_of(*prober) : ProberCard{});
     if (prober) {
-      for (const ProberCard& card : cards) prober->welcome(card.address);
+      for (const ProberCard& card : cards) {
+        for (const Address& address : std::span(card.addresses).first(card.adapters)) prober->welcome(address);
+      }
     }
     answer_until_all_are_here(prober);
     for (Pair& pair : pairs) {
       const auto card = std::ranges::find(cards, machines_[pair.second].address.ip,
-                                          [](const ProberCard& each) { return each.address.ip; });
+                                          [](const ProberCard& each) { return each.addresses.front().ip; });
       if (prober && pair.is_direct() && card != cards.end()) measure(*prober, *card, pair);
     }
     answer_until_all_are_here(prober);
@@ -124,20 +132,49 @@ class Surveyor {
  private:
   bool uses_tcp() const { return network_of(job_.settings()) == Network::tcp; }
 
-  void measure(Prober& prober, const ProberCard& other, Pair& pair) const {
-    prober.turn_to(other.address);
-    if (uses_tcp()) {
-      const auto faults = prober.examine_connection(kLossProbes).value_or(Prober::HiddenFaults{.loss_percent = 100});
-      pair.loss_percent = faults.loss_percent;
-      pair.dropped_bytes = faults.dropped_bytes;
-      return;
+  static ProberCard card_of(const Prober& prober) {
+    ProberCard card;
+    for (const Address& address : prober.addresses()) {
+      card.packet_bytes[card.adapters] = prober.limits(card.adapters).packet_bytes;
+      card.addresses[card.adapters++] = address;
     }
+    return card;
+  }
+
+  /// The pair gets the worst figures of its links.
+  void measure(Prober& prober, const ProberCard& other, Pair& pair) const {
+    const std::vector<Link> links = prober.links_to(std::span(other.addresses).first(other.adapters));
+    for (const Link& link : links) {
+      if (link != links.front() && is_dead(prober, link, links.front())) {
+        pair.silent_adapter = link.other;
+        continue;
+      }
+      const auto partner = std::ranges::find(other.addresses, link.other) - other.addresses.begin();
+      const auto faults = faults_of(prober, link, other.packet_bytes[partner]);
+      pair.loss_percent = std::max(pair.loss_percent, faults.loss_percent);
+      pair.dropped_bytes = std::max(pair.dropped_bytes, faults.dropped_bytes);
+    }
+  }
+
+  /// Whether the link is silent both before and after the other doctor has answered over a sound one.
+  static bool is_dead(Prober& prober, const Link& link, const Link& sound) {
+    const auto answers = [&](const Link& over, Duration timeout) {
+      prober.turn_to(over);
+      return prober.make_contact(timeout);
+    };
+    return !answers(link, kContactTry) && answers(sound, kSilence) && !answers(link, kContactTry);
+  }
+
+  Prober::HiddenFaults faults_of(Prober& prober, const Link& link, std::size_t others_packet_bytes) const {
+    constexpr Prober::HiddenFaults kSilent{.loss_percent = 100};
+    prober.turn_to(link);
+    if (uses_tcp()) return prober.examine_connection(kLossProbes).value_or(kSilent);
     const auto small = prober.run({.bursts = kLossProbes});
-    pair.loss_percent = small ? 100.0 * (kLossProbes - small->size()) / kLossProbes : 100;
-    if (!small) return;
-    const std::size_t bytes = std::min(prober.limits().packet_bytes, other.packet_bytes);
+    if (!small) return kSilent;
+    const std::size_t bytes = std::min(prober.limits(link.adapter).packet_bytes, others_packet_bytes);
     const auto large = prober.run({.packet_bytes = bytes, .bursts = kTriesPerSize, .both_ways = true});
-    if (large && large->empty()) pair.dropped_bytes = bytes + udp::header_bytes(other.address);
+    return {100.0 * (kLossProbes - small->size()) / kLossProbes,
+            large && large->empty() ? bytes + udp::header_bytes(link.other) : 0};
   }
 
   void answer_until_all_are_here(std::optional<Prober>& prober) {
@@ -186,6 +223,8 @@ Findings name_bad_machines(std::vector<Pair> pairs, const std::vector<std::strin
 std::string describe(const Pair& pair, const std::string& other) {
   if (pair.failure != Errc::ok) return fmt::format("cannot reach {}: {}", other, explain(pair.failure));
   if (!pair.is_direct()) return fmt::format("reaches {} by {}", other, pair.path.describe());
+  if (pair.has_dead_link())
+    return fmt::format("reaches {}, but not its adapter {}", other, host_text(pair.silent_adapter));
   if (pair.drops_large_packets())
     return fmt::format("gets no packet of {} bytes to {} and back", pair.dropped_bytes, other);
   return fmt::format("loses {:.1f}% of its round trips to {}", pair.loss_percent, other);
@@ -193,7 +232,8 @@ std::string describe(const Pair& pair, const std::string& other) {
 
 Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
   std::ranges::stable_sort(pairs, std::greater{}, [](const Pair& pair) {
-    return std::tuple(pair.failure != Errc::ok, pair.path.kind, pair.dropped_bytes, pair.loss_percent);
+    return std::tuple(pair.failure != Errc::ok, pair.path.kind, pair.has_dead_link(), pair.dropped_bytes,
+                      pair.loss_percent);
   });
   std::set<std::pair<std::uint32_t, std::uint32_t>> listed;
   std::erase_if(pairs, [&](const Pair& pair) { return !listed.insert(std::minmax(pair.first, pair.second)).second; });
@@ -206,6 +246,7 @@ Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
                                  names.size(), all - std::ranges::count(pairs, false, &Pair::is_direct)),
                      pairs.empty() ? "" : "jobs route around broken paths and repeat lost packets, which slows them"}};
   for (const auto& [is_bad, fault] : {std::pair(&Pair::broken, "no direct path"),
+                                      {&Pair::has_dead_link, "a dead link between further adapters"},
                                       {&Pair::loses_heavily, "heavy loss on the paths"},
                                       {&Pair::drops_large_packets, "large packets vanish on the paths"}})
     std::ranges::move(name_bad_machines(pairs, names, is_bad, fault), std::back_inserter(findings));

@@ -12,18 +12,29 @@ static const std::string kTwoAdapters = R"sh(
 
 static const sennit::test::Scenarios kTable{
     {.name = "doctor_misjudges_second_adapter", .seconds = 35, .script = kTwoAdapters + R"sh(
-      doctors eth0,eth1 1; has 0 PROBLEM; has 2 '^ok +path +UDP passes'
+      doctors eth0,eth1 1; has 0 PROBLEM; has 4 '^ok +path +UDP passes'
       control netlab unplug 1 1
       doctors eth0,eth1 1; has 2 '^PROBLEM +path'
     )sh"},
-    {.name = "doctor_tries_only_one_adapter", .open = "a dead second link passes", .script = kTwoAdapters + R"sh(
+    {.name = "doctor_tries_only_one_adapter", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
+      export SENNIT_PROVIDERS=shm,$1
+      doctors eth0,eth1 0; control has 0 PROBLEM
       control netlab unplug 1 1
-      doctors eth0,eth1 0; has + '^PROBLEM +path'
+      doctors eth0,eth1 0; has 2 "^PROBLEM +path .*$(netlab addr 1 1):"
     )sh"},
-    {.name = "doctor_needs_adapters_own_address",
-     .seconds = 35,
-     .open = "nothing comes",
-     .script = kTwoAdapters + "doctors eth1 0; has 0 PROBLEM"},
+    {.name = "doctor_needs_adapters_own_address", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
+      export SENNIT_PROVIDERS=shm,$1
+      doctors eth1 0; has 0 PROBLEM; has 2 "^ok +path +... passes .*$(netlab addr 1 1):"
+      control netlab unplug 1 1
+      doctors eth1 0; has 2 "^PROBLEM +path .*$(netlab addr 1 1):"
+    )sh"},
+    {.name = "survey_tries_only_one_adapter", .cases = {"udp", "tcp"}, .seconds = 10, .script = kTwoAdapters + R"sh(
+      export SENNIT_PROVIDERS=shm,$1 SENNIT_INTERFACE=eth0,eth1
+      survey() { : >"$log"; machines 2 $1 120 -n 2 -- sennit doctor --survey >>"$log" 2>&1; wait; }
+      survey 7000; control has 0 PROBLEM; control has 1 '1 pairs of 2 machines'
+      control netlab unplug 1 1
+      survey 7001; has 1 '^PROBLEM .*dead link'
+    )sh"},
 
     {.name = "doctor_passes_bad_settings", .script = R"sh(
       control logged sennit doctor
