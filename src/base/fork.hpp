@@ -7,9 +7,11 @@
 // - it is never destroyed (`make_process_bound`);
 // - every call on it fails with `Errc::closed` before it takes a lock (`OwningProcess`).
 //
-// The child may make objects of its own. See docs/api.md.
+// The child may make objects of its own. A child of `_Fork` or of a raw `clone` runs no handler, so it keeps the
+// sockets, but the rest holds there too. See docs/api.md.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 
@@ -20,7 +22,7 @@ namespace sennit {
 /// Remembers the process in which it was made. Unlike `getpid`, asking costs no system call.
 class OwningProcess {
  public:
-  bool inherited() const { return generation_ != current_generation; }
+  bool inherited() const { return generation_ != current.generation.load(std::memory_order_relaxed); }
   /// Throws `Error` if this is a forked child of the process that made the object.
   void check() const {
     if (inherited()) [[unlikely]] {
@@ -32,11 +34,21 @@ class OwningProcess {
  private:
   [[noreturn, gnu::noinline]] static void refuse();
 
-  /// How many forks lie between the process that loaded the library and this one. It changes only in a new child, which
-  /// has one thread.
-  static std::uint32_t current_generation;
+  /// Gives this process a number that none of its ancestors has, unless it has one already.
+  static std::uint32_t own_generation();
+
+#ifdef __x86_64__
+  static constexpr std::size_t kLargestPageBytes = 4 << 10;
+#else
+  static constexpr std::size_t kLargestPageBytes = 64 << 10;
+#endif
+  /// The kernel fills this page with zeros in a child, however that was made.
+  struct alignas(kLargestPageBytes) WipedPage {
+    std::atomic<std::uint32_t> generation;  ///< 0 until this process has made an object.
+  };
+  static WipedPage current;
   static const int watching_forks;
-  std::uint32_t generation_ = current_generation;
+  std::uint32_t generation_ = own_generation();
 };
 
 /// While one of these exists, `fork` waits. So no child is made between opening something and marking it as not

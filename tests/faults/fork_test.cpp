@@ -2,6 +2,7 @@
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -103,6 +104,21 @@ TEST_P(Fork, AChildThatUsesWhatItInheritedIsRefused) {
     expect_refused([&] { Endpoint(node.domain, node.peers, node.queue); });
     expect_refused([&] { node.fabric.providers(); });
   }).join();
+  busy.expect_unharmed();
+}
+
+TEST_P(Fork, AChildThatHasRunNoHandlersIsRefusedToo) {
+  Node other(settings_);
+  Busy busy(settings_, other);
+  const auto pid = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+  if (pid == 0) {
+    alarm(static_cast<unsigned>(to_seconds(kPromisedBound)));
+    // A sanitizer knows nothing of this process, and would wait in `_exit` for threads that it lacks.
+    syscall(SYS_exit_group, busy.node.endpoint.inject(kOther, 3, {}) == Errc::closed ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(pid, &status, 0), pid);
+  EXPECT_EQ(status, 0);
   busy.expect_unharmed();
 }
 
