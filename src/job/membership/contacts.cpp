@@ -82,8 +82,15 @@ void Contacts::Contact::completed(const Completion& completion) {
 }
 
 Status Contacts::Contact::post(Transfer::Kind kind, Tag tag, Bytes bytes) {
+  if (doubt == Doubt::raised) doubt = Doubt::settled;
   return owner.channel_.post(
       {.kind = kind, .peer = &member.monitor, .tag = tag, .bytes = bytes, .data = bytes.size(), .listener = this});
+}
+
+bool Contacts::Contact::may_have_others_session() const {
+  const auto& view = owner.membership_.view();
+  return !met && doubt != Doubt::settled && view && view->contains(member) &&
+         std::ranges::count(view->former, member.monitor, &Member::monitor) != 0;
 }
 
 void Contacts::Contact::failed(Errc reason) {
@@ -91,6 +98,10 @@ void Contacts::Contact::failed(Errc reason) {
   resting_until = owner.now_ + kRetryGap;
   // A session may be left over from an earlier owner of the port. Its end says nothing of this one.
   if (reason == Errc::try_again || (reason == Errc::peer_restarted && !met)) return;
+  if ((reason == Errc::peer_exited || reason == Errc::peer_closed) && may_have_others_session()) {
+    doubt = Doubt::raised;
+    return;
+  }
   if (reason != Errc::session_reset) reply.reset();
   if (reason != Errc::session_reset && owner.membership_.finished()) news = owner.membership_.news_for(member);
   if (reason == Errc::peer_unreachable && owner.membership_.finished() && !knows_end) owner.missed_one_ = true;

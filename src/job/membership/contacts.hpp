@@ -50,6 +50,8 @@ class Contacts {
     Contact(Contacts& contacts, const Member& who) : owner(contacts), member(who) {}
     void completed(const Completion& completion) override;
     void failed(Errc reason);
+    /// Whether its transfers may have gone into a session with a former member that had its port.
+    bool may_have_others_session() const;
     Status post(collectives::Transfer::Kind kind, Tag tag, Bytes bytes);
 
     Contacts& owner;
@@ -61,6 +63,9 @@ class Contacts {
     bool watching = false;   ///< Whether the receive is posted that fails when the contact does.
     bool met = false;        ///< Whether a report has passed between us, in either direction.
     bool knows_end = false;  ///< Whether the contact has told us that the job has finished.
+    /// An exit that may be a former member's raises a doubt. The next transfer settles it, since it needs a new
+    /// session.
+    enum class Doubt : std::uint8_t { none, raised, settled } doubt = Doubt::none;
     /// What we lacked of the contact's last report, and what it lacked of ours.
     Lack our_lack = Lack::nothing, its_lack = Lack::nothing;
     std::vector<std::byte> sending;

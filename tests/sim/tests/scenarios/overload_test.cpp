@@ -125,8 +125,7 @@ static const sennit::test::Scenarios kTable{
      .open = "A live peer is given up among broken flows and dead relays, or when heavy loss joins two outages",
      .script = "logged sennit sim faults --seed $1"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
-     .open = "A replacement that has taken another dead rank's ports is written off as soon as it is admitted",
-     .script = "logged sennit sim checkpoints --seed 33051774"},
+     .script = "each 'logged sennit sim checkpoints --seed' 33051774 33069777"},
 
     // Simulated: a process is paused or dead, and others that had pinged it must keep their leases.
     {.name = "stopped_contact_blocks_port",
