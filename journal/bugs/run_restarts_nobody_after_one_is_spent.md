@@ -1,7 +1,5 @@
 # Once a rank had used up its restarts, `sennit run` restarted no other
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model. A job with spares dwindled from four ranks to one.
 
 **Cause.** The launcher took a rank's final failure for the beginning of the job's end. An elastic job goes on.

@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
+#include <termios.h>
 
 #include <algorithm>
 #include <array>
@@ -174,6 +175,10 @@ bool ProcessGroup::prepare_child(const ProcessSpec& spec) const {
     if (open("/dev/null", O_RDONLY) != STDIN_FILENO) return false;
   }
   setrlimit(RLIMIT_NOFILE, &given_file_limit_);
+  // The ranks are not the terminal's foreground group, but may write where the launcher may.
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (termios modes{}; tcgetattr(output, &modes) == 0 && (modes.c_lflag & TOSTOP) != 0) std::signal(SIGTTOU, SIG_IGN);
+  }
   sigset_t none;
   sigemptyset(&none);
   return setpgid(0, guard_) == 0 && sigprocmask(SIG_SETMASK, &none, nullptr) == 0;

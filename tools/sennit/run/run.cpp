@@ -114,8 +114,10 @@ Settings bootstrap_server_settings(const RunOptions& options) {
   if (!options.providers.empty()) settings.set("providers", options.providers.front());
   settings.providers = std::string(some_have_no_network ? "shm," : "") + (tcp::is_selected(settings) ? "tcp" : "udp");
   settings.port = 0;
-  if (settings.interface.empty() && options.node_rank == 0)
-    settings.interface = bootstrap::interface_towards(options.root, {}, now() + kLookupTimeout);
+  if (options.node_rank != 0) return settings;
+  // This waits for the root's name, which must be over before the supervisor holds signals back.
+  std::string facing = bootstrap::interface_towards(options.root, {}, now() + kLookupTimeout);
+  if (settings.interface.empty()) settings.interface = std::move(facing);
   return settings;
 }
 

@@ -77,6 +77,7 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
     } else if (signal->si_signo == SIGCHLD) {
       on_exit();
       reap(signal->si_pid, on_end);
+      end_if_terminal_stops(*signal);
     } else if (signal->si_signo == policy_.notice_signal) {
       pass_notice_on();
     } else if (signal->si_signo == SIGTSTP) {
@@ -102,6 +103,18 @@ void Supervisor::reap(pid_t first, const OnEnd& on_end) {
   }
 }
 
+// Nobody would ever let them go on. The signal about that stop may have merged with an earlier one.
+void Supervisor::end_if_terminal_stops(siginfo_t change) {
+  if (change.si_code != CLD_STOPPED) waitid(P_ALL, 0, &change, WSTOPPED | WNOHANG | WNOWAIT);
+  if (stopping_ || change.si_code != CLD_STOPPED || (change.si_status != SIGTTIN && change.si_status != SIGTTOU))
+    return;
+  if (!running_.contains(change.si_pid)) return;
+  say("ending the ranks, since one needs the terminal, which they cannot have; give it a file or a pipe instead");
+  if (status_ == 0) status_ = kSignalStatusBase + change.si_status;
+  stop(SIGTERM);
+  group_.signal(SIGCONT);
+}
+
 void Supervisor::await_descendants() {
   deadline_ = now() + kTimeToObeySignal;
   if (stopping_) deadline_ = std::min(deadline_, stopped_at_ + kTimeToObeySignal);
@@ -121,10 +134,12 @@ void Supervisor::linger(Duration time) {
 bool Supervisor::restart_or_end(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return false;
-  const bool restart = (status_ == 0 || policy_.keep_going) && !has_notice_ && !running.record().has_finished() &&
-                       running.restarts++ < policy_.restarts;
+  is_elastic_ |= running.record().standing() != bootstrap::RankRecord::Standing::unknown;
+  const bool may_go_on = status_ == 0 || policy_.keep_going || is_elastic_;
+  const bool restart =
+      may_go_on && !has_notice_ && !running.record().has_finished() && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
-  if (status_ == 0 || running.may_be_cause || policy_.keep_going || WIFSIGNALED(wait_status)) {
+  if (restart || status_ == 0 || running.may_be_cause || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
   if (restart && try_to_restart(running)) return true;

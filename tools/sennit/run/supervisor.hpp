@@ -69,6 +69,7 @@ class Supervisor {
   bool restart_or_end(Running running, int wait_status);
   /// Takes the statuses of the children that have exited, beginning with that of `first`.
   void reap(pid_t first, const OnEnd& on_end);
+  void end_if_terminal_stops(siginfo_t change);
   void note_failure(const Running& failed, int wait_status);
   /// Whether the job has spares or teams, and is running.
   bool goes_on();
@@ -87,6 +88,7 @@ class Supervisor {
   Time halted_since_{};  ///< The first failure, or the last time after it at which the job was seen to go on.
   Time stopped_at_{};
   bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
+  bool is_elastic_ = false;  ///< Whether a failed rank's job had spares or teams, and so can do without any one rank.
   int status_ = 0;
 };
 
