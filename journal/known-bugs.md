@@ -41,7 +41,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K23 | The message of a closed Python receive comes after a later one. | [Shown to be impossible](bugs/python_closed_receive_reorders_messages.md): `python_closed_receive_reorders_messages`. |
 | K126 | A repeated `--begin` starts a second job of one name. | **Open:** `begin_starts_second_job_behind_cut`. Without a cut it is fixed: `begin_starts_second_job`. |
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
-| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** `restarted_keeps_earlier_holders_message`. They remain only if nobody answers at that address, and until a restarted rank's first `refresh`. |
+| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** `restarted_keeps_earlier_holders_message`. That remains only if nobody answers at that address. The second is fixed: `restart_admits_ancient_life`. |
 | K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
 | K130 | An accumulate that a second computation finishes mixes two roundings. | [Shown to be impossible](accumulate.md#exactly-once): `tally_mixes_computations`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |
@@ -54,12 +54,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K25 | Whoever binds a dead rank's port reads its payloads. | Fixed: `dead_ranks_port_leaks_payloads`. |
 | K26 | `sennit mpirun` sends the key in the clear. | Fixed by default: `mpirun_sends_default_key`. **Open** for `SENNIT_KEY`: `mpirun_sends_chosen_key`. |
 | K27 | All of a user's jobs share the key file. | **Open:** none. |
-| K28 | A holder of the key grows or stalls the launcher. | **Open:** none. The stall remains. [The growth is bounded](bugs/bootstrap_answers_pile_up.md), by a reading of the code. |
+| K28 | A holder of the key grows or stalls the launcher. | **Open:** `unreceived_answers_stall_launcher`. [The growth is bounded](bugs/bootstrap_answers_pile_up.md), by a reading of the code. |
 | K29 | Whoever overhears a shared `TCPStore` can mix two torch jobs. | **Open:** `torch_1_overheard_stores_mix`. With the compiled back end it is fixed: `torch_overheard_stores_mix`. |
 | K30 | The surveys of `sennit top` are not encrypted. | Fixed: `Survey.ShowsNothingAndTakesNoChangeWithoutTheKey`. A replay still draws encrypted answers to the first asker. |
 | K31 | Another user blocks local sessions, ports or names. | **Open:** none. |
 | K32 | Holders of the key make an endpoint keep up to 1.9 GB. | **Open:** none. |
-| K33 | Pickles run a key holder's code, and a raw `clone` repeats nonces. | **Open:** none. |
+| K33 | Pickles run a key holder's code, and a raw `clone` repeats nonces. | **Open:** none. [The second is fixed](bugs/raw_clone_repeats_nonces.md). |
 | K132 | Whoever can write to a checkpoint's folder can change it. | **Open:** `rewritten_part_is_restored`. Folders are now private, and another user's is refused: `OnDisk.AnotherUsersFolderIsRefused`. |
 
 ## Crashes and hangs

@@ -53,7 +53,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [machine_vouches_for_stranger](machine_vouches_for_stranger.md) | fixed | A machine's word for a stranger put a send's error off |
 | [tcp_never_connects_far_away](tcp_never_connects_far_away.md) | fixed | Over `tcp`, no connection opens at a round trip of 1.2 s |
 | [tcp_backlog_gives_up_live_peers](tcp_backlog_gives_up_live_peers.md) | partly fixed | Over `tcp`, heavy loss or a link that slows down fails live peers |
-| [replacement_at_dead_ranks_ports_is_written_off](replacement_at_dead_ranks_ports_is_written_off.md) | open | A replacement at another dead rank's ports was written off at once |
+| [replacement_at_dead_ranks_ports_is_written_off](replacement_at_dead_ranks_ports_is_written_off.md) | fixed | A replacement at another dead rank's ports was written off at once |
 | [tcp_blocked_port_is_reported_late](tcp_blocked_port_is_reported_late.md) | open | Over `tcp`, a blocked port is reported late among hundreds of idle sessions |
 | [rare_seeds_break_deadlines](rare_seeds_break_deadlines.md) | partly fixed | Four fresh seeds have a stuck send, a late error or a needless failure |
 | [policer_gives_up_live_peers](policer_gives_up_live_peers.md) | open | Behind a rate limit of 1 MB/s without a queue, live peers are given up |
@@ -856,7 +856,17 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [cut_off_spare_waits_out_join](cut_off_spare_waits_out_join.md) | open |
 | [restart_calls_finished_job_failed](restart_calls_finished_job_failed.md) | fixed |
 | [top_blames_resting_rank](top_blames_resting_rank.md) | fixed |
-| [doctor_misjudges_second_adapter](doctor_misjudges_second_adapter.md) | partly fixed |
+| [doctor_misjudges_second_adapter](doctor_misjudges_second_adapter.md) | fixed |
+| [raw_clone_repeats_nonces](raw_clone_repeats_nonces.md) | fixed |
+| [run_ignores_signals_during_lookup](run_ignores_signals_during_lookup.md) | fixed |
+| [notice_turns_crashed_job_into_success](notice_turns_crashed_job_into_success.md) | fixed |
+| [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | open |
+| [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) | fixed |
+| [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | fixed |
+| [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
+| [refresh_fails_for_ever_after_ports_move](refresh_fails_for_ever_after_ports_move.md) | fixed |
+| [refresh_writes_off_newest_life](refresh_writes_off_newest_life.md) | fixed |
+| [refresh_waits_for_each_lost_rank_in_turn](refresh_waits_for_each_lost_rank_in_turn.md) | fixed |
 | [top_is_blind_in_recover_and_finish](top_is_blind_in_recover_and_finish.md) | fixed |
 | [top_blames_starved_master](top_blames_starved_master.md) | fixed |
 | [worker_takes_coordinators_failure](worker_takes_coordinators_failure.md) | fixed |

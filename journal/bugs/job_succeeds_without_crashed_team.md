@@ -1,7 +1,5 @@
 # `sennit run --restart` exits with 0 although a team has crashed amid its work
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model. The other teams were in `finish`, which succeeds without a team that is gone.
 
 **Cause.** The restart finds the job finished, and exits with 0 as an unneeded spare. Its status stands for its predecessor's.

@@ -1,7 +1,5 @@
 # `--join HOST` got no answer if that name was not the address of the host's ranks
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model, on IPv6 hosts with two addresses, and with `SENNIT_INTERFACE` on another network than the hosts' names.
 
 **Cause.** A contact point listened only at its rank's address.

@@ -1,7 +1,5 @@
 # Notice made `sennit run` exit with 0 after all members had crashed
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model. Notice came while the restarts looked for the dead job.
 
 **Cause.** The launcher lets a restart's status stand for its predecessor's, and any spare with notice exited with 0.

@@ -1,7 +1,5 @@
 # `refresh` waited a peer timeout for each silent restarted rank
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model. With four ranks on a machine that was cut off after its restart, it took 34 s.
 
 **Cause.** Each call of `restarted` waited for its own answer.
@@ -11,4 +9,3 @@
 **Test.** The scenario of this name.
 
 **Limit.** That one wait, of up to 8.5 s, does not call `on_wait`.
-The scenario lacks the check's trial of `recover`.

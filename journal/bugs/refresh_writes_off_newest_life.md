@@ -1,7 +1,5 @@
 # `refresh` wrote off a live rank that nobody had replaced
 
-**The bug is open.** The fix and the tests below are only in [a patch](../unfinished-launcher-fixes.patch) against ea2683aa or its ancestors, which has not been through CI.
-
 **Found by** an independent test of a86206d6, made by a model, in a range of ports.
 
 **Cause.** `restarted` refuses every unnamed incarnation that was met at the old address. That port had become the control port of a rank which rejoined after the server's answer.

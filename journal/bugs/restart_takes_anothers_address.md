@@ -11,4 +11,4 @@ If rank 2 had not restarted yet, the newcomer's `join` failed too, after it had 
 
 **Cost.** Such a rank's port is not `SENNIT_PORT`.
 
-**What is left.** The kernel may pick the very port that a rank had on that machine before it moved, about once in 28,000 times. That matters only to ranks that have not called `refresh` since that move.
+A restart can also draw a port that another rank had before it moved. That was [fixed later](refresh_fails_for_ever_after_ports_move.md).

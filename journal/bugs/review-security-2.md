@@ -51,7 +51,7 @@ All ran clean, under the address and undefined-behaviour sanitizers, on busy cor
 - The short path cannot send filler unmarked, since a turn that leaves bytes unsent withdraws the prediction.
 - A stranger at a likely adapter's port gets only sealed challenges. Passing them on moves nobody, since a path is taken from the signed `via`.
 - A forged counter of suspicion can wrap. That does no more than a forged exit, which any holder of the key can report.
-- Each address that a holder of the key names as a replacement's takes an entry in the monitor's address vector, for good. The bound on contacts limits the rate, and `Limits::peers` the number.
+- Each address that a holder of the key names as a replacement's takes an entry in the monitor's address vector, for good. The bound on contacts limits the rate, and `Limits::peers` the number. Removing the entry would not end the growth, since an endpoint keeps a little for each address that it has tried, and a lower cap would in time refuse a long job's true replacements. No test shows it, because that needs a forger of very many reports.
 - The fixes of `written_off_rank_still_writes` and `restart_takes_anothers_address`. Nothing was found beyond what their pages list as left.
 
 ## SECURITY.md

@@ -10,6 +10,6 @@ A rank that has itself just rejoined knew none of the replaced lives either. And
 **Tests.** `RegistryTest.EveryLifeThatWasReplacedIsNamedToNewcomersAndByRefreshUpToABound`, and the scenario `unannounced_life_still_writes`.
 
 **After over 1,024 restarts (K128)** the oldest lives were missed, since the server kept only as many as fit an answer. It now keeps all, and `refresh` asks for as many pages as it lacks. The scenario's case `1030` fails without that.
-The address table of a restarted rank still has only the latest page, and its first `refresh` fetches the others.
+The address table of a restarted rank has only the latest page, so its `join` fetches the others. `restart_admits_ancient_life` fails without that.
 
 **Cost.** 48 bytes at the server for each restart, and a round trip for each 1,024 that a rank has missed.

@@ -165,6 +165,8 @@ struct Job::State : JobState {
   std::optional<Address> take_owner_of_closed_region();
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
+  /// Asks the server for the lives that were replaced between these epochs, a page at a time.
+  void refuse_lives_replaced_in(std::size_t since, std::uint32_t until, std::list<Mailbox>& own, const OnWait& on_wait);
   void open_detour(std::list<Mailbox>& own);
   Address detour_port() const { return address_table.rank_addresses[rank].joining(); }
   void list_guests();
@@ -185,11 +187,10 @@ struct Job::State : JobState {
   std::shared_ptr<const collectives::Layout> layout;  ///< That of all ranks, as of the latest world.
   /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
   std::list<Mailbox> idle_inquiries;
-  Time detour_wanted_until{};                 ///< A thread has found `detour_port` in use, and will try again by then.
-  std::mutex refreshing;                      ///< It is never held during `on_wait`, which may refresh too.
-  std::atomic<std::uint32_t> restarts = 0;    ///< The epoch of the latest world.
-  std::atomic<bool> lacks_old_lives = false;  ///< Whether the address table had no room for all that were replaced.
-  recovery::RefreshLoop refresh_loop;         ///< Guarded by `refreshing`.
+  Time detour_wanted_until{};               ///< A thread has found `detour_port` in use, and will try again by then.
+  std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
+  std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
+  recovery::RefreshLoop refresh_loop;       ///< Guarded by `refreshing`.
   std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
   std::vector<Group> alarms;
   std::set<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
@@ -299,6 +300,10 @@ void Job::State::register_rank(const JoinWait& wait) {
   ledger->keep_with([this, job = address_table.job](const checkpoint::SavedNames& saved) {
     record.write({root, address.ip, {.job = job}, incarnation, saved});
   });
+  if (address_table.replaced.size() == most_replaced(size)) {  // It has room only for the latest.
+    idle_inquiries.emplace_front(domain, Address{address.ip});
+    refuse_lives_replaced_in(0, address_table.epoch, idle_inquiries, [&] { wait.interrupt(); });
+  }
   if (launch.reports_own_end && !server) report_end_at_exit(fabric.settings(), root, self(), address_table.job, name);
 }
 
@@ -312,7 +317,6 @@ void Job::State::keep_lone_ledger() {
 
 void Job::State::adopt_address_table() {
   note_replaced(address_table.replaced);
-  lacks_old_lives = address_table.replaced.size() == most_replaced(size);
   recoveries = address_table.recoveries;
   if (recoveries != 0) endpoint = endpoint.successor(peers, queue, recoveries);
   for (const RankAddress& member : address_table.rank_addresses)
@@ -358,14 +362,17 @@ Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait
     lock.unlock();
     const std::vector<Member> recovering(ready ? 1 : 0, self());
     Rejoined answer = ask_through(own, {address_table.job, size, since, recovering}, on_wait);
-    const auto page = static_cast<std::uint32_t>(most_replaced(size));
-    for (std::uint32_t from = lacks_old_lives ? 0 : since + page; from < answer.epoch; from += page)
-      note_replaced(ask_through(own, {address_table.job, size, from, {}}, on_wait).replaced);
-    lacks_old_lives = false;
+    refuse_lives_replaced_in(since + most_replaced(size), answer.epoch, own, on_wait);
     lock.lock();
     idle_inquiries.splice(idle_inquiries.begin(), own);
     if (restarts == since) return answer;
   }
+}
+
+void Job::State::refuse_lives_replaced_in(std::size_t since, std::uint32_t until, std::list<Mailbox>& own,
+                                          const OnWait& on_wait) {
+  for (; since < until; since += most_replaced(size))
+    note_replaced(ask_through(own, {address_table.job, size, static_cast<std::uint32_t>(since), {}}, on_wait).replaced);
 }
 
 /// If the answer is late, it also asks by way of other ranks. The first way's failure counts, so that the second adds
@@ -740,16 +747,20 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   if (std::ranges::any_of(news.members, has_our_rank))
     throw Error(Errc::written_off, "another process has rejoined the job as this rank; let this one exit");
   note_replaced(news.replaced);
-  // All the new incarnations are named first, so that none is taken for the old one of a rank whose address it has got.
-  for (const Member& member : news.members)
-    control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
+  std::map<Peer, Identity> successors;
+  for (const Member& member : news.members) {
+    const RankAddress& fresh = member.rank_address;
+    const std::uint64_t listed = address_table.rank_addresses.at(member.rank).incarnation;
+    if (listed != fresh.incarnation) note_replaced({&listed, 1});
+    control->peers().insert(fresh.control(), fresh.incarnation);
+    successors.emplace(Peer(member.rank), Identity(fresh.address, fresh.incarnation));
+  }
+  if (!successors.empty())
+    with_domain([&](auto&) { return fabric::Access::state(peers)->ranks_restarted(successors); }).check();
   std::vector<int> ranks;
   std::set<Address> old_members;
   for (const Member& member : news.members) {
     RankAddress& listed = address_table.rank_addresses.at(member.rank);
-    peers.restarted(Peer(member.rank), member.rank_address.address, member.rank_address.incarnation).check();
-    // The server's list is bounded.
-    if (listed.incarnation != member.rank_address.incarnation) note_replaced({&listed.incarnation, 1});
     untold_restarts.insert(member.rank_address.incarnation);
     untold_restarts.erase(listed.incarnation);
     old_members.insert(listed.control());

@@ -203,16 +203,15 @@ std::vector<std::uint64_t> AddressVectorState::incarnations_before_move(Peer pee
   return incarnations;
 }
 
-std::uint64_t AddressVectorState::fence(const Restart& restart) {
-  const std::vector<Stack*>& stacks = domain().inspector.stacks();
-  for (Stack* stack : stacks) {
-    if (&stack->peers() == this) stack->fence_old_incarnation(restart);
-  }
+void AddressVectorState::await_fences() {
   progress().posted();
   progress().poll();
-  progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
+  progress().wait([&] { return std::ranges::none_of(domain().inspector.stacks(), &Stack::fencing); }, kForever);
+}
+
+std::uint64_t AddressVectorState::take_answer(const Restart& restart) {
   std::uint64_t answered = 0;
-  for (Stack* stack : stacks) {
+  for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() != this) continue;
     stack->relisted(restart.now_at);
     if (!restart.is_only_suspected) stack->messenger().forget_queued_failure(restart.now_at);
@@ -226,6 +225,51 @@ std::uint64_t AddressVectorState::fence(const Restart& restart) {
 
 Status AddressVectorState::restarted(Peer peer, const Address& address, std::uint64_t successor, bool is_only_suspected,
                                      std::vector<Meeting> meetings, Replacements& replaced) try {
+  BegunRestart begun;
+  const Status status = begin_restart(peer, address, successor, is_only_suspected, std::move(meetings), begun);
+  if (!status.ok()) return status;
+  await_fences();
+  return finish_restart(begun, replaced);
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::ranks_restarted(const std::map<Peer, Identity>& successors) try {
+  Replacements known;  // The caller has refused them already.
+  // Ranks may have taken each other's addresses, even in a cycle. So a holder first steps aside, to where nobody is.
+  for (const auto& [rank, successor] : successors) {
+    const auto holder = successors.find(number_of(table_.intern(successor.address)));
+    if (holder == successors.end() || holder->second.address == successor.address) continue;
+    const Address aside = Address::ipv4(static_cast<std::uint32_t>(holder->first) + 1, 0);
+    BegunRestart step;
+    if (const Status status = begin_restart(holder->first, aside, 0, false, {}, step); !status.ok()) return status;
+    step.earlier = {};
+    std::ignore = finish_restart(step, known);
+  }
+  Status verdict;
+  std::vector<BegunRestart> all;
+  all.reserve(successors.size());
+  for (const auto& [rank, successor] : successors) {
+    BegunRestart begun;
+    verdict = begin_restart(rank, successor.address, successor.incarnation, false, {}, begun);
+    if (!verdict.ok()) break;
+    begun.earlier.unidentified.clear();  // Any that is not known to be replaced may be a later life of some rank.
+    all.push_back(std::move(begun));
+  }
+  await_fences();
+  for (BegunRestart& begun : all) {
+    std::ignore = finish_restart(begun, known);  // Only an unnamed successor can be in doubt.
+    // Another thread may have removed or moved the peer meanwhile.
+    if (index_of(begun.peer) == begun.restart.now_at)
+      insert(successors.at(begun.peer).address, begun.restart.successor);
+  }
+  return verdict;
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::begin_restart(Peer peer, const Address& address, std::uint64_t successor,
+                                         bool is_only_suspected, std::vector<Meeting> meetings, BegunRestart& begun) {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
   if (replaced_.contains(successor)) return Errc::peer_restarted;
@@ -242,8 +286,17 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::uin
   first_met_[restart.now_at] = 0;
   restarts_.insert({*was_at, restart.now_at});
   if (restart.moves() && is_unknown) left_by_unknown_[*was_at] = now();
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->fence_old_incarnation(restart);
+  }
+  begun = {peer, restart, std::move(earlier)};
+  return {};
+}
 
-  const std::uint64_t answered = fence(restart);
+Status AddressVectorState::finish_restart(BegunRestart& begun, Replacements& replaced) {
+  const Restart& restart = begun.restart;
+  const std::uint64_t successor = restart.successor, answered = take_answer(restart);
+  Replacements& earlier = begun.earlier;
   // One that answers in place of the named successor is a later life still, unless it is the named predecessor.
   if (successor == 0 || answered != restart.predecessor) earlier.spare(answered);
   const auto is_in_doubt = [&](const Stack* stack) {
@@ -253,22 +306,20 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::uin
   const Status verdict =
       std::ranges::any_of(domain().inspector.stacks(), is_in_doubt) ? Errc::ambiguous_restart : Errc::ok;
   if (successor == 0 && answered == 0 && !restart.moves()) {  // It may not have restarted after all.
-    if (!is_only_suspected) unconfirmed_[*was_at] = std::move(earlier);
+    if (!restart.is_only_suspected) unconfirmed_[restart.was_at] = std::move(earlier);
     return verdict;
   }
-  unconfirmed_.erase(*was_at);
-  origins_.erase(peer);
+  unconfirmed_.erase(restart.was_at);
+  origins_.erase(begun.peer);
   if (answered != 0 && !restart.moves())  // Whoever they were, they have left the address.
     std::ranges::copy(std::exchange(earlier.unidentified, {}), std::back_inserter(earlier.certain));
   // Another thread may have named one meanwhile.
-  if (restart.moves()) std::erase(earlier.unidentified, incarnation_of(*was_at));
+  if (restart.moves()) std::erase(earlier.unidentified, incarnation_of(restart.was_at));
   replaced = std::move(earlier);
   replaced_.insert(replaced.certain.begin(), replaced.certain.end());
   unidentified_.insert(replaced.unidentified.begin(), replaced.unidentified.end());
   std::ranges::for_each(replaced.unidentified, refuse_unidentified);
   return verdict;
-} catch (const std::bad_alloc&) {
-  return Errc::out_of_resources;
 }
 
 Status AddressVectorState::remove(Peer peer) try {

@@ -77,6 +77,9 @@ class AddressVectorState : public InDomain,
   /// `meetings` are the process's at the peer's old address. `successor` is the new incarnation, or 0 if it is unknown.
   Status restarted(Peer peer, const Address& address, std::uint64_t successor, bool is_only_suspected,
                    std::vector<Meeting> meetings, Replacements& replaced);
+  /// As `restarted` for each, with one wait for all. It refuses nobody: the caller knows all replaced lives, and must
+  /// have noted them.
+  Status ranks_restarted(const std::map<Peer, Identity>& successors);
   Status remove(Peer peer);
   void set_relays(std::vector<Address> addresses);
   /// Replaces the addresses in that epoch between which this vector's endpoints forward. See `paths::Guests`.
@@ -148,6 +151,12 @@ class AddressVectorState : public InDomain,
     std::vector<std::uint64_t> incarnations;
   };
 
+  struct BegunRestart {
+    Peer peer{};
+    Restart restart;
+    Replacements earlier;
+  };
+
   /// Points a number at another address, as `replace` does, but keeps no memory of the old one.
   Status renumber(Peer peer, const Address& address);
   /// Call before the address may come to mean another incarnation.
@@ -161,8 +170,14 @@ class AddressVectorState : public InDomain,
   void note_listed(PeerIndex index);
   /// Call when the application names an incarnation.
   void identify(std::uint64_t incarnation);
-  /// Cuts the old incarnation off from this vector's endpoints, and returns the one that answers in its place, or 0.
-  std::uint64_t fence(const Restart& restart);
+  /// Moves the number, and begins to cut the old incarnation off from this vector's endpoints.
+  Status begin_restart(Peer peer, const Address& address, std::uint64_t successor, bool is_only_suspected,
+                       std::vector<Meeting> meetings, BegunRestart& begun);
+  /// Waits until the address of every begun restart has answered or failed. It lets go of the lock meanwhile.
+  void await_fences();
+  Status finish_restart(BegunRestart& begun, Replacements& replaced);
+  /// Returns the incarnation that has answered in the old one's place, or 0.
+  std::uint64_t take_answer(const Restart& restart);
   /// The first incarnation that one of this vector's endpoints has last met there and that is `wanted`, or 0.
   std::uint64_t find_met(PeerIndex index, const auto& wanted) const;
   /// The incarnation with which one of them has a session there, or 0.

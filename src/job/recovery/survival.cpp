@@ -228,8 +228,16 @@ void Survival::throw_unless_needed() {
   const std::optional<Refusal> refusal = monitor_.refusal();
   if (refusal && refusal->code == Errc::invalid_argument)
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
-  if (is_spare && (has_ended || refusal || (notice() != Notice::none && hand_disk_on({}, false, kOnWaitPeriod))))
-    throw NotNeeded();
+  if (is_spare && (has_ended || refusal)) throw NotNeeded();
+  if (is_spare && notice() != Notice::none && hand_disk_on({}, false, kOnWaitPeriod)) leave_as_spare();
+}
+
+// A restart's status stands for that of its failed predecessor. So it is 0 only if the job has outlived that failure.
+void Survival::leave_as_spare() {
+  if (!is_restart_ || monitor_.ask(&Membership::is_awaited)) throw NotNeeded();
+  must_leave_by_ = std::min(must_leave_by_, deadline_after(now(), job_.fabric.settings().peer_timeout));
+  if (now() >= must_leave_by_)
+    throw Error(Errc::written_off, "cannot join the job: this restart has had notice, and no member answers");
 }
 
 void Survival::register_rank(const JoinWait& wait) {

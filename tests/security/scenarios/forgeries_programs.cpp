@@ -276,4 +276,26 @@ SENNIT_PROGRAM(many_requests) {
   std::printf("%ld MB after %d requests\n", launcher_megabytes() - before, asked);
   flush_and_exit(0);
 }
+
+// It has so many requests answered to absent endpoints, and then one to itself.
+SENNIT_PROGRAM(request_after_many) {
+  Fabric fabric;
+  Domain domain(fabric);
+  AddressVector peers(domain);
+  CompletionQueue queue(domain);
+  Endpoint endpoint(domain, peers, queue, {.epoch = UINT32_MAX});
+  const Peer root = peers.insert(*Address::parse(std::getenv("SENNIT_JOB_ROOT")));
+  Question question;
+  const ConstBytes bytes(reinterpret_cast<std::byte*>(&question), sizeof question);
+  std::uint32_t absent = 0x7f010000;
+  for (int left = std::stoi(argv[1]); left >= 0; --left) {
+    for (auto& member : question.members) {
+      member.ip = left == 0 ? endpoint.address().ip : Address::ipv4(++absent, 0).ip;
+      member.port = member.control_port = member.joining_port = endpoint.address().port;
+    }
+    if (!endpoint.async_send(root, 0, bytes).wait(5s).status.ok()) flush_and_exit(1);
+  }
+  char answer[256];
+  flush_and_exit(endpoint.async_receive(root, 1, answer).wait(5s).status.ok() ? 0 : 1);
+}
 }  // namespace many_requests

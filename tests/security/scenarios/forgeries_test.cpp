@@ -43,4 +43,12 @@ static const sennit::test::Scenarios kTable{
       holds "$(largest <$log)" '<' $2
       [[ $1 != reads ]] || has 1 ' 10000 requests$'
     )sh"},
+    {.name = "unreceived_answers_stall_launcher",
+     .seconds = 10,
+     .open = "it takes no request for seconds",
+     .script = R"sh(
+      trial() { quiet_job 100 --name flood -n 1 -- request_after_many $1; }
+      control trial 10
+      must trial 400
+    )sh"},
 };

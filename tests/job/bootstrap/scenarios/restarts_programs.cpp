@@ -1,3 +1,5 @@
+#include <netinet/in.h>
+
 #include <filesystem>
 
 #include "scenario/parts.hpp"
@@ -117,6 +119,80 @@ SENNIT_PROGRAM(three_lives) try {
   return 2;
 }
 }  // namespace three_lives
+
+// ancient_life root|old|passing|owner RANK. Rank 1's old life writes to rank 2, which has just restarted.
+SENNIT_PROGRAM(ancient_life) {
+  const std::string role = argv[1];
+  Job job = join_by_hand(role == "root" ? 0 : std::stoi(argv[2]), 3);
+  std::uint64_t cell = 0;
+  if (role == "passing") raise(SIGKILL);
+  if (role == "old") {
+    say("old");
+    const RegionKey key{std::stoull(await("key"))};
+    cell = 1;
+    say("written", std::string(name(job.endpoint().async_write(Peer(2), {key}, bytes_of(cell)).wait().status.code())));
+  }
+  if (role != "owner") return pause();
+  const MemoryRegion region(job.domain(), bytes_of(cell));
+  say("key", std::to_string(std::uint64_t(region.key())));
+  const std::string end = await("written");
+  printf("the write ended as %s, and the cell holds %lu\n", end.c_str(), cell);
+  flush_and_exit(0);
+}
+
+// late_caller refresh|recover [reports]. Once the file `go` is there, rank 0 calls `refresh`, or all call `recover`.
+SENNIT_PROGRAM(late_caller) {
+  setlinebuf(stdout);
+  const bool recovers = argv[1] == std::string("recover");
+  Job job = Job::join();
+  if (argc > 2 && job.rank() != 0) (void)job.endpoint().async_send(Peer(0), 0, {}).wait();
+  puts("up");
+  while (!std::filesystem::exists("go")) (void)job.endpoint().async_receive(kAnyPeer, 0, {}).wait(20ms);
+  const auto began = std::chrono::steady_clock::now();
+  try {
+    if (recovers) job.recover();
+    if (!recovers && job.rank() == 0) job.refresh();
+  } catch (const Error& error) {
+    printf("threw: %s\n", error.what());
+  }
+  if (job.rank() == 0) printf("%ld ms, done\n", (std::chrono::steady_clock::now() - began) / 1ms);
+  return pause();
+}
+
+// hopping_rank RANK [PORT]: joins while that port is taken, prints its own, and crashes. Rank 0 stays, and refreshes.
+SENNIT_PROGRAM(hopping_rank) {
+  setlinebuf(stdout);
+  const sockaddr_in taken{
+      .sin_family = AF_INET, .sin_port = htons(argc > 2 ? std::stoi(argv[2]) : 0), .sin_addr = {}, .sin_zero = {}};
+  if (bind(socket(AF_INET, SOCK_DGRAM, 0), reinterpret_cast<const sockaddr*>(&taken), sizeof taken) != 0) return 2;
+  Job job = join_by_hand(std::stoi(argv[1]), 3);
+  printf("%d\n", job.endpoint().address().port);
+  if (job.rank() != 0) raise(SIGKILL);
+  await("go");
+  const std::size_t restarted = job.refresh().size();
+  printf("%zu restarts, rank 1 at %d\n", restarted, job.peers().address_of(Peer(1)).value_or(Address{}).port);
+  flush_and_exit(0);
+}
+
+// The first third of the ranks call `refresh` once the file `go` is there. The others keep reading from them.
+SENNIT_PROGRAM(refreshing_servers) {
+  setlinebuf(stdout);
+  Job job = Job::join();
+  const int servers = job.size() / 3;
+  puts("up");
+  if (job.rank() < servers) {
+    await("go");
+    job.refresh();
+    puts("done");
+    return pause();
+  }
+  for (;; usleep(200'000)) {
+    for (int to = 0; to < servers; ++to) (void)job.endpoint().read(Peer(to), {}, {});
+    while (const auto ended = job.queue().next(0s)) {
+      if (ended->status == Errc::written_off) puts("written off");
+    }
+  }
+}
 
 // moving_rank RANK stays|crashes|restarts. Each message bears the rank that it is for, and its tag is the sender's.
 SENNIT_PROGRAM(moving_rank) try {

@@ -1,6 +1,25 @@
 // A restarted rank finds its job again, whatever else has failed, and its predecessor is shut out.
 #include "scenario/scenario.hpp"
 
+// A job without `survive`, of `$ranks` on each of `$nodes` machines. Each machine's output is in hHOST.
+static const std::string kRestartingMachines = R"sh(
+  start() {
+    : >h$1
+    "$netlab" on $1 "$sennit" run -n $((nodes * ranks)) --nodes $nodes --keep-going --name $name --node-rank $1 \
+      --root h0:20001 -- $program >>h$1 2>&1 &
+    launchers[$1]=$!
+  }
+  are_up() { for host; do control await 90 $ranks ^up h$host; done; }
+  below() { local pid; for pid in $(cat /proc/$1/task/*/children 2>/dev/null); do echo $pid; below $pid; done; }
+  crash() {
+    for host; do kill -KILL $(below ${launchers[host]}); done
+    for host; do wait ${launchers[host]}; done 2>/dev/null
+    sleep 0.3
+  }
+  begin() { name=job$((++begun)); rm -f go; all=$(seq 0 $((nodes - 1))); for i in $all; do start $i; done; are_up $all; }
+  restart() { crash $*; for i; do start $i; done; are_up $*; }
+)sh";
+
 static const sennit::test::Scenarios kTable{
     // Rank 1's machine is cut off, the rank is restarted on another, and rank 0 calls refresh(). Then the cut heals.
     {.name = "replaced_rank_still_writes", .seconds = 20, .script = R"sh(
@@ -33,6 +52,92 @@ static const sennit::test::Scenarios kTable{
       netlab heal
       touch healed
       wait $root
+    )sh"},
+
+    {.name = "restart_admits_ancient_life", .cases = {"1", "1040"}, .seconds = 45, .script = R"sh(
+      lab 4
+      netlab on 0 ancient_life root &
+      netlab on 2 ancient_life passing 2 & first=$!
+      netlab on 3 ancient_life old 1 &
+      control within 40 test -e old
+      wait $first
+      netlab cut 3
+      netlab on 1 bash -c "for ((i = 0; i < $1; i++)); do ancient_life passing 1; done" 2>/dev/null
+      netlab heal
+      logged netlab on 2 ancient_life owner 2
+      has 1 'ended as written_off, and the cell holds 0'
+    )sh"},
+
+    // One machine restarts twice between two calls of the other.
+    {.name = "refresh_fails_for_ever_after_ports_move",
+     .cases = {"refresh 0", "recover 0", "refresh 20000-20099", "recover 20000-20099"},
+     .seconds = 15,
+     .script = kRestartingMachines + R"sh(
+      lab 2; nodes=2 ranks=12 program="late_caller $1"; export SENNIT_PORT=$2
+      for round in 1 2; do
+        begin; restart 1; restart 1
+        touch go; must await 90 1 'done$|threw' h0
+        has 0 threw h0 h1
+        [[ $2 != 0 && $round == 1 ]] || break
+        crash 0 1
+      done
+    )sh"},
+
+    // Rank 2 moves, and rank 1 is restarted until it has drawn that rank's first port.
+    {.name = "restart_draws_moved_ranks_port", .seconds = 15, .script = R"sh(
+      lab 1; export SENNIT_PORT=20000-20019
+      life() { netlab on 0 hopping_rank $*; }
+      SENNIT_PORT=0 life 0 >"$log" 2>&1 & root=$!
+      life 1 >one & life 2 >two; wait $!
+      SENNIT_PORT=0 life 2 $(<two)
+      for ((tries = 0, port = $(<one); port != $(<two) && tries < 400; tries++)); do port=$(life 1 $port); done
+      control is $port $(<two)
+      touch go; wait $root
+      has 1 "^2 restarts, rank 1 at $port"
+    )sh"},
+
+    // Machines 1 and 2 restart. Machine 1 then pauses, which holds `refresh` up, and meanwhile machine 2 restarts
+    // again.
+    {.name = "refresh_writes_off_newest_life",
+     .cases = {"calm", "paused"},
+     .seconds = 40,
+     .script = kRestartingMachines + R"sh(
+      lab 3; nodes=3 ranks=12 program=refreshing_servers; export SENNIT_PORT=20000-20099
+      for round in 1 2 3 4; do
+        begin; restart 1 2
+        sleep 0.5; held=$(below ${launchers[1]})
+        [[ $1 == calm ]] || kill -STOP $held
+        (sleep 4; kill -CONT $held ${launchers[1]}) & pauser=$!
+        touch go; sleep 0.5
+        restart 2
+        must await 90 $ranks ^done h0; sleep 2; wait $pauser
+        has 0 'written off' h1 h2
+        [[ $1 == paused ]] || break
+        crash 0 1 2
+      done
+    )sh"},
+
+    // A machine restarts, and is cut off before rank 0 has taken that in.
+    {.name = "refresh_waits_for_each_lost_rank_in_turn", .seconds = 15, .script = kRestartingMachines + R"sh(
+      lab 2; nodes=2 ranks=4 program="late_caller refresh reports"
+      begin; restart 1; sleep 1; touch go
+      control await 90 1 'done$' h0; control holds "$(largest <h0)" '<' 1000
+      crash 0 1
+      begin; restart 1; sleep 1; netlab cut 1; touch go
+      must await 90 1 'done$' h0; holds "$(largest <h0)" '<=' 10000
+    )sh"},
+
+    {.name = "run_hangs_when_rank_needs_terminal", .script = R"sh(
+      in_terminal() { SHELL=/bin/bash logged timeout 30 script -qec "$1" /dev/null </dev/null; }
+      control in_terminal 'sennit run -n 2 echo hello'
+      control in_terminal 'stty tostop; /bin/echo hello'
+      must in_terminal 'stty tostop; sennit run -n 2 echo hello'; has 2 hello
+      in_terminal 'env --default-signal=TTIN sennit run -n 1 head -n 1 /dev/tty'; is $? 149; has 1 'needs the terminal'
+    )sh"},
+
+    {.name = "run_ignores_signals_during_lookup", .script = R"sh(
+      SENNIT_INTERFACE=lo timeout -k 15 2 sennit run -n 2 --nodes 2 --root nowhere.invalid:7000 -- true
+      is $? 124
     )sh"},
 
     // Ranks 1 and 2 of a job with a fixed port crash, and are restarted: first rank 2 on a spare machine, then rank 1

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "scenario/program.hpp"
@@ -107,8 +108,86 @@ SENNIT_PROGRAM(long_step) {
   while (!std::filesystem::exists("go")) std::this_thread::sleep_for(10ms);
   if (waitpid(worker, nullptr, WNOHANG) == 0 && kill(worker, SIGUSR1) == 0 && waitpid(worker, nullptr, 0) == worker)
     tell("the worker has lived until its rank ended it");
-  while (!job.should_resize()) std::this_thread::sleep_for(10ms);
+  if (!job.should_resize()) return 1;
   job.resize();
   if (job.recover().has_left) tell("has left");
   return 0;
+}
+
+// crashing_team waits|works. Of two teams of one rank, the second crashes once. The first is in `finish` by then, or
+// works until the second has done its part.
+SENNIT_PROGRAM(crashing_team) try {
+  Job job = Job::join({.survive = true, .team_size = 1});
+  const auto await = [](const char* file) {
+    while (!std::filesystem::exists(file)) std::this_thread::sleep_for(10ms);
+  };
+  if (job.team() == 0) {
+    std::ofstream("begun").close();
+    if (argv[1] == std::string("works")) await("done");
+  } else if (std::getenv("SENNIT_JOB_RESTARTS") == std::string("0")) {
+    await("begun");
+    std::this_thread::sleep_for(1s);
+    raise(SIGKILL);
+  }
+  tell("has done its work");
+  std::ofstream("done").close();
+  for (;; job.recover()) {
+    try {
+      job.finish();
+      return 0;
+    } catch (const PeerFailed&) {
+      continue;
+    }
+  }
+} catch (const Error& error) {
+  tell(std::string("error: ") + error.what());
+  return 1;
+}
+
+// Grows to its largest size, and then finishes.
+SENNIT_PROGRAM(finishes_when_full) {
+  Job job = Job::join({.survive = true});
+  for (;; job.recover()) {
+    try {
+      if (job.size() == std::stoi(std::getenv("SENNIT_JOB_SIZE"))) {
+        job.finish();
+        tell("finished");
+        return 0;
+      }
+      while (!job.should_resize()) std::this_thread::sleep_for(10ms);
+      job.resize();
+    } catch (const PeerFailed&) {
+      continue;
+    }
+  }
+}
+
+// Grows, shrinks and obeys notice until the file `end` exists. With an argument, it waits for no replacement.
+SENNIT_PROGRAM(runs_until_end) try {
+  const std::string slot = std::getenv("SENNIT_JOB_RANK");
+  Job job = Job::join({.on_wait =
+                           [told = false]() mutable {
+                             if (!std::exchange(told, true))
+                               tell(std::string("looking ") + std::getenv("SENNIT_JOB_RESTARTS"));
+                           },
+                       .survive = true});
+  tell("pid " + slot + " " + std::to_string(getpid()));
+  do {
+    try {
+      while (!job.should_resize()) {
+        if (job.world().all_reduce(int{std::filesystem::exists("end")}) != 0) {
+          job.finish();
+          return 0;
+        }
+        std::this_thread::sleep_for(20ms);
+      }
+      job.resize();
+    } catch (const PeerFailed&) {
+      continue;
+    }
+  } while (!job.recover(argc > 1 ? RecoveryOptions{.wait_for_replacements = 0s} : RecoveryOptions{}).has_left);
+  return 0;
+} catch (const Error& error) {
+  tell(std::string("error: ") + error.what());
+  return 1;
 }

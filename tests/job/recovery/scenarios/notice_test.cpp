@@ -190,6 +190,7 @@ static const sennit::test::Scenarios kTable{
         sh -c '[ $SENNIT_JOB_RANK = 2 ] && exec sleep 100; exec long_step' >>"$log" 2>&1 &
       control await 40 2 '^pid'
       kill -USR1 $!
+      must await 40 1 'passing notice on'
       sleep 4
       touch go
       wait
@@ -202,10 +203,69 @@ static const sennit::test::Scenarios kTable{
       kill -USR1 $! $(pid_of 0) $(pid_of 1)
       # The rank's signal would merge with one that is still pending.
       for rank in 0 1; do must within 40 grep -q '^ShdPnd:.0*$' /proc/$(pid_of $rank)/status; done
+      # Once the launcher sleeps again, it has passed the notice on.
+      must await 40 1 'passing notice on'
+      must within 40 grep -q '^State:.S' /proc/$!/status
+      for rank in 0 1; do must within 40 grep -q '^ShdPnd:.0*$' /proc/$(($(ps -o ppid= $(pid_of $rank))))/status; done
       sleep 0.5
       touch go
       must wait $!
       has 2 'the worker has lived'
+    )sh"},
+
+    // Both members crash. Notice comes while their restarts look for the job, or does not come.
+    {.name = "notice_turns_crashed_job_into_success", .seconds = 25, .script = R"sh(
+      trial() {
+        "$sennit" run --name $1 -n 4 --start-with 2 --restart 1 --notice TERM -- \
+          sh -c '[ $SENNIT_JOB_RANK -ge 2 ] || exec runs_until_end' >>"$log" 2>&1 &
+        control await 60 2 ^pid
+        kill -STOP $(pid_of 0) $(pid_of 1); kill -KILL $(pid_of 0) $(pid_of 1)
+        control await 60 2 '^looking 1'
+        [[ $1 == calm ]] || kill $!
+        wait $!; is $? 1
+      }
+      together trial calm notice
+    )sh"},
+
+    {.name = "job_succeeds_without_crashed_team", .seconds = 5, .open = "the status is 0", .script = R"sh(
+      trial() { logged job 90 -n 2 --restart 3 -- crashing_team $1; }
+      control trial works; control has 2 'has done'
+      rm begun done
+      if trial waits; then has 2 'has done'; else is $? 1; fi
+    )sh"},
+
+    {.name = "run_restarts_nobody_after_one_is_spent", .cases = {"once", "twice"}, .seconds = 5, .script = R"sh(
+      "$sennit" run -n 4 --start-with 3 --restart 1 -- runs_until_end shrinks >>"$log" 2>&1 &
+      control await 60 4 ^pid
+      kill -KILL $(pid_of 3)
+      control await 60 2 '^pid 3'
+      if [[ $1 == twice ]]; then kill -KILL $(pid_of 3); control await 60 2 'rank 3 was ended'; fi
+      kill -KILL $(pid_of 2)
+      must await 60 1 'rank 2 was ended'
+      has 1 'rank 2 .*restarting it'
+      must await 60 2 '^pid 2'
+    )sh"},
+
+    // The third machine is lost, and a fourth replaces it with `--join h1`. The names are on the ranks' network, or on
+    // another, or stand for one of two IPv6 addresses.
+    {.name = "join_misses_hosts_other_address", .cases = {"plain", "rails", "ipv6"}, .seconds = 10, .script = R"sh(
+      export NETLAB=lab
+      RAILS=2 lab 4
+      [[ $1 != rails ]] || export SENNIT_INTERFACE=eth1
+      if [[ $1 == ipv6 ]]; then
+        for i in 0 1 2 3; do
+          echo "fd00::$((i + 1)) h$i"
+          control netlab on $i sh -c "sysctl -qw net.ipv6.conf.eth0.disable_ipv6=0
+            ip addr add fd00::$((i + 1))/64 dev eth0 nodad; ip addr add fd00::5054:ff:fe00:$i/64 dev eth0 nodad"
+        done >/run/netlab/lab/hosts
+      fi
+      machines 3 7000 0 -n 6 -- runs_until_end >>"$log" 2>&1
+      control await 60 6 ^pid
+      netlab on 2 kill $(netlab on 2 ps -o ppid= $(pid_of 4))
+      netlab on 3 sennit run -n 6 --nodes 3 --node-rank 2 --join h1:7000 -- runs_until_end >>"$log" 2>&1 &
+      must await 40 8 ^pid
+      touch end
+      must wait $!
     )sh"},
 
     // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.

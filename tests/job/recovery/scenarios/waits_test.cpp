@@ -55,7 +55,7 @@ static const std::string kShortJob = R"sh(
   start() {  # HOST TIMEOUT
     netlab on $1 mount -t tmpfs tmpfs /var/tmp
     netlab on $1 timeout 140 "$sennit" run -n 3 --start-with 2 --nodes 3 --node-rank $1 --root h0:7000 --begin -- \
-      sh -c "echo \$\$ >pid$1; exec finishes_in_epoch 0 $2" >>"$log" 2>&1 &
+      sh -c "echo \$\$ >pid$1; exec ${program:-finishes_in_epoch} 0 $2" >>"$log" 2>&1 &
     launchers+=($!)
   }
 )sh";
@@ -106,13 +106,20 @@ static const sennit::test::Scenarios kTable{
      .seconds = 65,
      .open = "it waits for the timeout",
      .script = "limit=60" + kAbsentSpare + "holds $SECONDS '<' 40"},
-    // The first machine's launcher ends before the job has begun. It may be started again.
-    {.name = "spare_leaves_job_that_never_began", .seconds = 35, .script = kShortJob + R"sh(
+    // The first machine's launcher ends before the job has begun. It is started again after so many seconds.
+    {.name = "spare_leaves_job_that_never_began",
+     .cases = {"0", "25"},
+     .seconds = 45,
+     .script = "program=finishes_when_full" + kShortJob + R"sh(
       start 0; start 2
       control await 60 1 'to start at h0.*spare rank 2'
       control netlab on 0 kill $(netlab on 0 ps -o ppid= $(<pid0))
-      sleep 25
+      wait "${launchers[0]}"
+      sleep $1
       has 0 'without a word'; must kill -0 "${launchers[1]}"
+      start 0; start 1
+      for launcher in "${launchers[@]:1}"; do must wait $launcher; done
+      has 3 ^finished
     )sh"},
     {.name = "unmet_spare_waits_out_join", .seconds = 30, .open = "its `join` times out", .script = kShortJob + R"sh(
       control netlab cut 2
