@@ -863,7 +863,10 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | open |
 | [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) | fixed |
 | [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | fixed |
-| [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
+| [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | partly fixed |
+| [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | open |
+| [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) | open |
+| [contact_points_take_other_jobs_root](contact_points_take_other_jobs_root.md) | open |
 | [refresh_fails_for_ever_after_ports_move](refresh_fails_for_ever_after_ports_move.md) | fixed |
 | [refresh_writes_off_newest_life](refresh_writes_off_newest_life.md) | fixed |
 | [refresh_waits_for_each_lost_rank_in_turn](refresh_waits_for_each_lost_rank_in_turn.md) | fixed |

@@ -6,4 +6,4 @@
 
 **Fix.** `AddressVectorState::ranks_restarted` takes in the server's whole answer. A rank whose address is wanted first gives it up, so cycles work too.
 
-**Test.** `restart_draws_moved_ranks_port`. The scenario of this name is the original check, which seldom meets the fault on four cores.
+**Test.** The scenario of this name. On four cores, neither it nor the original check met the fault without the fix, so no test has shown that the fix works. A test that restarted a rank until it drew the port could not be set up steadily.

@@ -9,3 +9,5 @@
 **Test.** The scenario of this name.
 
 **Rejected.** Ignoring SIGTTIN too would give most readers an error, but a prompt that raises that signal and tries again would spin.
+
+**What is left.** With 16 ranks that read `/dev/tty` at once, one of three runs still hung. That is not traced, but a rank may be stopped before its `exec`, while the launcher waits for that. The scenario has one rank, lacks the check's control that reads `/dev/tty`, and allows 30 s in place of 15.

@@ -1,5 +1,3 @@
-#include <netinet/in.h>
-
 #include <filesystem>
 
 #include "scenario/parts.hpp"
@@ -157,21 +155,6 @@ SENNIT_PROGRAM(late_caller) {
   }
   if (job.rank() == 0) printf("%ld ms, done\n", (std::chrono::steady_clock::now() - began) / 1ms);
   return pause();
-}
-
-// hopping_rank RANK [PORT]: joins while that port is taken, prints its own, and crashes. Rank 0 stays, and refreshes.
-SENNIT_PROGRAM(hopping_rank) {
-  setlinebuf(stdout);
-  const sockaddr_in taken{
-      .sin_family = AF_INET, .sin_port = htons(argc > 2 ? std::stoi(argv[2]) : 0), .sin_addr = {}, .sin_zero = {}};
-  if (bind(socket(AF_INET, SOCK_DGRAM, 0), reinterpret_cast<const sockaddr*>(&taken), sizeof taken) != 0) return 2;
-  Job job = join_by_hand(std::stoi(argv[1]), 3);
-  printf("%d\n", job.endpoint().address().port);
-  if (job.rank() != 0) raise(SIGKILL);
-  await("go");
-  const std::size_t restarted = job.refresh().size();
-  printf("%zu restarts, rank 1 at %d\n", restarted, job.peers().address_of(Peer(1)).value_or(Address{}).port);
-  flush_and_exit(0);
 }
 
 // The first third of the ranks call `refresh` once the file `go` is there. The others keep reading from them.

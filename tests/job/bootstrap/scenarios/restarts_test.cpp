@@ -83,19 +83,6 @@ static const sennit::test::Scenarios kTable{
       done
     )sh"},
 
-    // Rank 2 moves, and rank 1 is restarted until it has drawn that rank's first port.
-    {.name = "restart_draws_moved_ranks_port", .seconds = 15, .script = R"sh(
-      lab 1; export SENNIT_PORT=20000-20019
-      life() { netlab on 0 hopping_rank $*; }
-      SENNIT_PORT=0 life 0 >"$log" 2>&1 & root=$!
-      life 1 >one & life 2 >two; wait $!
-      SENNIT_PORT=0 life 2 $(<two)
-      for ((tries = 0, port = $(<one); port != $(<two) && tries < 400; tries++)); do port=$(life 1 $port); done
-      control is $port $(<two)
-      touch go; wait $root
-      has 1 "^2 restarts, rank 1 at $port"
-    )sh"},
-
     // Machines 1 and 2 restart. Machine 1 then pauses, which holds `refresh` up, and meanwhile machine 2 restarts
     // again.
     {.name = "refresh_writes_off_newest_life",
