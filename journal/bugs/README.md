@@ -863,10 +863,10 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | open |
 | [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) | fixed |
 | [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | fixed |
-| [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | partly fixed |
+| [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
 | [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | open |
 | [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) | open |
-| [contact_points_take_other_jobs_root](contact_points_take_other_jobs_root.md) | open |
+| [contact_points_take_other_jobs_root](contact_points_take_other_jobs_root.md) | fixed |
 | [refresh_fails_for_ever_after_ports_move](refresh_fails_for_ever_after_ports_move.md) | fixed |
 | [refresh_writes_off_newest_life](refresh_writes_off_newest_life.md) | fixed |
 | [refresh_waits_for_each_lost_rank_in_turn](refresh_waits_for_each_lost_rank_in_turn.md) | fixed |
@@ -947,16 +947,6 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 
 ## Found in a86206d6 and its fixes
 
-- [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) is open.
-- [notice_turns_crashed_job_into_success](notice_turns_crashed_job_into_success.md) is open.
-- [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) is open.
-- [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) is open.
-- [refresh_waits_for_each_lost_rank_in_turn](refresh_waits_for_each_lost_rank_in_turn.md) is open.
-- [refresh_fails_for_ever_after_ports_move](refresh_fails_for_ever_after_ports_move.md) is open.
-- [refresh_writes_off_newest_life](refresh_writes_off_newest_life.md) is open.
-- [join_misses_hosts_other_address](join_misses_hosts_other_address.md) is open.
-- [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) is open.
-- [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) is open.
 - [mpich_isendrecv_replace_sends_freed_copy](mpich_isendrecv_replace_sends_freed_copy.md) is fixed.
 - [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) is open.
 - [bequest_fills_disks_that_stay](bequest_fills_disks_that_stay.md) is open.

@@ -9,4 +9,3 @@
 **Test.** The scenario of this name.
 
 **Limit.** That one wait, of up to 8.5 s, does not call `on_wait`.
-The scenario lacks the check's trial of `recover`.

@@ -10,4 +10,5 @@
 
 **Rejected.** Ignoring SIGTTIN too would give most readers an error, but a prompt that raises that signal and tries again would spin.
 
-**What is left.** With 16 ranks that read `/dev/tty` at once, one of three runs still hung. That is not traced, but a rank may be stopped before its `exec`, while the launcher waits for that. The scenario has one rank, lacks the check's control that reads `/dev/tty`, and allows 30 s in place of 15.
+**The first fix was not enough.** With 16 ranks that read at once, one of three runs still hung. The terminal stops the whole group, and so could stop a rank before its `exec`, for which the launcher was waiting. Such a child now catches both signals until `exec` resets that.
+The launcher also looked only at one stopped child, which need not be a rank. It now looks at all ranks.

@@ -1,5 +1,7 @@
 #include "job/recovery/contact_points.hpp"
 
+#include <functional>
+
 #include "job/bootstrap/hosts.hpp"
 
 namespace sennit::recovery {
@@ -22,12 +24,17 @@ constexpr std::size_t kMembersAnnounced = 32;
 constexpr std::size_t kMachinesRecalled = 64;
 constexpr Duration kRecallGap = ContactPoints::kTimeToBeCalled / 4;  // A lookup takes a round, and the call another.
 
-std::vector<Address> other_addresses_near(const Address& root, const Address& local) {
+/// The addresses besides `local` for which this machine's name may stand. Users name machines on the root's network.
+std::vector<Address> other_addresses_near(const Address& root, const Address& local, std::string_view allowed) {
+  if (is_this_machine(root)) return {};
+  std::vector<Interface> near = list_interfaces();
+  std::erase_if(near, [&](const Interface& each) { return each.is_internal() || !each.subnet_contains(root); });
+  // If the job has been given some of those addresses, the rest may be another job's.
+  const auto is_allowed = [&](const Interface& each) { return fits(each, allowed); };
+  if (std::ranges::any_of(near, is_allowed)) std::erase_if(near, std::not_fn(is_allowed));
   std::vector<Address> found;
-  for (const Interface& interface : list_interfaces()) {
-    const Address address{interface.address.ip, root.port};
-    if (!interface.is_internal() && interface.subnet_contains(root) && address != root && address != local)
-      found.push_back(address);
+  for (const Interface& each : near) {
+    if (each.address.ip != local.ip) found.push_back({each.address.ip, root.port});
   }
   return found;
 }
@@ -47,7 +54,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       named_root_(options.named_root, local_),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
-  for (const Address& address : other_addresses_near(root_, local_)) further_servers_.try_emplace(address);
+  for (const Address& address : other_addresses_near(root_, local_, fabric.settings().interface)) further_servers_.try_emplace(address);
   if (const auto last = record_.read()) follow(last->referral);
   if (!is_this_machine(root_))
     try_to_open(server_, local_);  // There, the port is for the job's own server, which may be yet to start.

@@ -107,7 +107,7 @@ class Prober {
     std::unique_ptr<DatagramProvider> sender{};
   };
   struct Header {
-    std::uint64_t magic;  ///< Its highest byte is the wire version.
+    std::uint64_t magic;  ///< Its highest byte has the wire version and the header's revision.
     std::uint64_t nonce;
     Ips adapters;
     Digest proof;  ///< The nonce and the adapters, signed with the sender's key.

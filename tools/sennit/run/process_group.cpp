@@ -179,6 +179,11 @@ bool ProcessGroup::prepare_child(const ProcessSpec& spec) const {
   for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
     if (termios modes{}; tcgetattr(output, &modes) == 0 && (modes.c_lflag & TOSTOP) != 0) std::signal(SIGTTOU, SIG_IGN);
   }
+  // The terminal stops a whole group, but must not stop this process while the launcher waits for its `exec`. That
+  // resets the handler.
+  for (const int signal : {SIGTTIN, SIGTTOU}) {
+    if (std::signal(signal, [](int) {}) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
   sigset_t none;
   sigemptyset(&none);
   return setpgid(0, guard_) == 0 && sigprocmask(SIG_SETMASK, &none, nullptr) == 0;

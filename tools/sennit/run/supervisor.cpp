@@ -28,9 +28,11 @@ std::string describe(int wait_status) {
 
 void say(const std::string& text) { write_to_stderr("sennit run: " + text + '\n'); }
 
-bool is_stopped(pid_t child) {
+/// The signal that has stopped this child, or any child if that is 0. It is 0 if there is none.
+int stop_signal_of(pid_t child) {
   siginfo_t change{};
-  return waitid(P_PID, child, &change, WSTOPPED | WNOHANG | WNOWAIT) == 0 && change.si_pid == child;
+  waitid(child != 0 ? P_PID : P_ALL, child, &change, WSTOPPED | WNOHANG | WNOWAIT);
+  return change.si_status;
 }
 
 bool is_ignored(int signal) {
@@ -77,7 +79,7 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
     } else if (signal->si_signo == SIGCHLD) {
       on_exit();
       reap(signal->si_pid, on_end);
-      end_if_terminal_stops(*signal);
+      end_if_terminal_stops();
     } else if (signal->si_signo == policy_.notice_signal) {
       pass_notice_on();
     } else if (signal->si_signo == SIGTSTP) {
@@ -104,15 +106,16 @@ void Supervisor::reap(pid_t first, const OnEnd& on_end) {
 }
 
 // Nobody would ever let them go on. The signal about that stop may have merged with an earlier one.
-void Supervisor::end_if_terminal_stops(siginfo_t change) {
-  if (change.si_code != CLD_STOPPED) waitid(P_ALL, 0, &change, WSTOPPED | WNOHANG | WNOWAIT);
-  if (stopping_ || change.si_code != CLD_STOPPED || (change.si_status != SIGTTIN && change.si_status != SIGTTOU))
-    return;
-  if (!running_.contains(change.si_pid)) return;
-  say("ending the ranks, since one needs the terminal, which they cannot have; give it a file or a pipe instead");
-  if (status_ == 0) status_ = kSignalStatusBase + change.si_status;
-  stop(SIGTERM);
-  group_.signal(SIGCONT);
+void Supervisor::end_if_terminal_stops() {
+  if (stopping_ || stop_signal_of(0) == 0) return;
+  for (const auto& [pid, running] : running_) {
+    const int signal = stop_signal_of(pid);
+    if (signal != SIGTTIN && signal != SIGTTOU) continue;
+    say("ending the ranks, since one needs the terminal, which they cannot have; give it a file or a pipe instead");
+    if (status_ == 0) status_ = kSignalStatusBase + signal;
+    stop(SIGTERM);
+    return group_.signal(SIGCONT);
+  }
 }
 
 void Supervisor::await_descendants() {
@@ -169,7 +172,7 @@ bool Supervisor::goes_on() {
   bool has_members = false;
   for (auto& [pid, running] : running_) {
     const Standing standing =
-        running.has_lost_pulse() || is_stopped(pid) ? Standing::unknown : running.record().standing();
+        running.has_lost_pulse() || stop_signal_of(pid) != 0 ? Standing::unknown : running.record().standing();
     if (standing == Standing::halted) return false;
     has_members |= standing == Standing::running || (standing == Standing::spare && policy_.has_other_machines);
   }

@@ -69,7 +69,7 @@ class Supervisor {
   bool restart_or_end(Running running, int wait_status);
   /// Takes the statuses of the children that have exited, beginning with that of `first`.
   void reap(pid_t first, const OnEnd& on_end);
-  void end_if_terminal_stops(siginfo_t change);
+  void end_if_terminal_stops();
   void note_failure(const Running& failed, int wait_status);
   /// Whether the job has spares or teams, and is running.
   bool goes_on();

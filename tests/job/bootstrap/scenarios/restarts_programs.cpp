@@ -139,16 +139,18 @@ SENNIT_PROGRAM(ancient_life) {
 }
 
 // late_caller refresh|recover [reports]. Once the file `go` is there, rank 0 calls `refresh`, or all call `recover`.
+// With `reports`, the others only send it a message, and its `recover` has a timeout of 2 s.
 SENNIT_PROGRAM(late_caller) {
   setlinebuf(stdout);
   const bool recovers = argv[1] == std::string("recover");
   Job job = Job::join();
   if (argc > 2 && job.rank() != 0) (void)job.endpoint().async_send(Peer(0), 0, {}).wait();
   puts("up");
+  if (argc > 2 && job.rank() != 0) return pause();
   while (!std::filesystem::exists("go")) (void)job.endpoint().async_receive(kAnyPeer, 0, {}).wait(20ms);
   const auto began = std::chrono::steady_clock::now();
   try {
-    if (recovers) job.recover();
+    if (recovers) job.recover(argc > 2 ? RecoveryOptions{.timeout = 2s} : RecoveryOptions{});
     if (!recovers && job.rank() == 0) job.refresh();
   } catch (const Error& error) {
     printf("threw: %s\n", error.what());

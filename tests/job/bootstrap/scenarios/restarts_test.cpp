@@ -105,21 +105,29 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A machine restarts, and is cut off before rank 0 has taken that in.
-    {.name = "refresh_waits_for_each_lost_rank_in_turn", .seconds = 15, .script = kRestartingMachines + R"sh(
-      lab 2; nodes=2 ranks=4 program="late_caller refresh reports"
-      begin; restart 1; sleep 1; touch go
-      control await 90 1 'done$' h0; control holds "$(largest <h0)" '<' 1000
-      crash 0 1
-      begin; restart 1; sleep 1; netlab cut 1; touch go
-      must await 90 1 'done$' h0; holds "$(largest <h0)" '<=' 10000
+    {.name = "refresh_waits_for_each_lost_rank_in_turn", .seconds = 20, .script = kRestartingMachines + R"sh(
+      lab 2; nodes=2 ranks=4
+      trial() {  # CALL calm|cut MILLISECONDS
+        program="late_caller $1 reports"
+        begin; restart 1; sleep 1
+        [[ $2 == calm ]] || netlab cut 1
+        touch go; must await 90 1 'done$' h0; holds "$(largest <h0)" '<=' $3
+        crash 0 1; netlab heal
+      }
+      control trial refresh calm 999; ((++begun))
+      trial recover cut 10000
+      trial refresh cut 10000
     )sh"},
 
-    {.name = "run_hangs_when_rank_needs_terminal", .script = R"sh(
-      in_terminal() { SHELL=/bin/bash logged timeout 30 script -qec "$1" /dev/null </dev/null; }
+    {.name = "run_hangs_when_rank_needs_terminal", .seconds = 5, .script = R"sh(
+      in_terminal() { SHELL=/bin/bash logged timeout 15 env --default-signal=TTIN,TTOU script -qec "$1" /dev/null <<<word; }
       control in_terminal 'sennit run -n 2 echo hello'
-      control in_terminal 'stty tostop; /bin/echo hello'
+      control in_terminal 'stty tostop; /bin/echo hello; head -n 1 /dev/tty'
       must in_terminal 'stty tostop; sennit run -n 2 echo hello'; has 2 hello
-      in_terminal 'env --default-signal=TTIN sennit run -n 1 head -n 1 /dev/tty'; is $? 149; has 1 'needs the terminal'
+      # Of many ranks, the first reads while later ones are being started.
+      for ranks in 1 $(yes 16 | head -n 30); do
+        in_terminal "sennit run -n $ranks head -n 1 /dev/tty; exit"; is $? 149; has 1 'needs the terminal'
+      done
     )sh"},
 
     {.name = "run_ignores_signals_during_lookup", .script = R"sh(

@@ -268,6 +268,25 @@ static const sennit::test::Scenarios kTable{
       must wait $!
     )sh"},
 
+    // The first machine has two addresses in one subnet. Two jobs with one port each get one of them. The first job's
+    // root is there too, or on its other machine.
+    {.name = "contact_points_take_other_jobs_root", .cases = {"0", "1"}, .seconds = 5, .script = R"sh(
+      lab 3
+      first=$(netlab addr 0); second=${first%.*}.200
+      control netlab on 0 ip addr add $second/16 dev eth0
+      launch() {  # NAME ADDRESS OTHER_HOST ROOT_HOST PROGRAM
+        local root=$2; (($4 == 0)) || root=$(netlab addr $3)
+        local run=(sennit run --name $1 -n 2 --nodes 2 --root $root:7000)
+        netlab on $3 "${run[@]}" --node-rank $((1 - $4)) -- $5 >>"$log" 2>&1 &
+        SENNIT_INTERFACE=$2 netlab on 0 timeout ${limit:-0} "${run[@]}" --node-rank $4 -- $5 >>"$log" 2>&1 && wait $!
+      }
+      limit=20 control launch alone $second 2 0 finishes_when_full
+      launch first $first 1 $1 runs_until_end &
+      control await 60 2 ^pid
+      limit=20 must launch second $second 2 0 finishes_when_full
+      has 4 ^finished
+    )sh"},
+
     // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.
     {.name = "resize_flushes_to_leavers_disks",
      .cases = {"save_first", "no_restore", "no_save"},
