@@ -54,7 +54,8 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       named_root_(options.named_root, local_),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
-  for (const Address& address : other_addresses_near(root_, local_, fabric.settings().interface)) further_servers_.try_emplace(address);
+  for (const Address& address : other_addresses_near(root_, local_, options.named_interface))
+    further_servers_.try_emplace(address);
   if (const auto last = record_.read()) follow(last->referral);
   if (!is_this_machine(root_))
     try_to_open(server_, local_);  // There, the port is for the job's own server, which may be yet to start.

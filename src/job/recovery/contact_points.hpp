@@ -38,7 +38,7 @@ class ContactPoints {
     bootstrap::JobName name;
     membership::Shape shape;
     bootstrap::RankRecord& record;
-    std::string named_root{};  ///< As in `Launch`.
+    std::string named_root{}, named_interface{};  ///< As in `Launch`.
   };
 
   /// How long a running elastic job may take to call at a machine that has got its root's name.

@@ -63,7 +63,8 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
   if (job.size == 1) return std::nullopt;
-  return ContactPoints::Options{job.root, job.size, job.name, job.launch.shape, job.record, job.launch.named_root};
+  return ContactPoints::Options{
+      job.root, job.size, job.name, job.launch.shape, job.record, job.launch.named_root, job.launch.named_interface};
 }
 
 RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {

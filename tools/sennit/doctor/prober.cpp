@@ -21,7 +21,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t kHeaderRevision = 1;  // Raise it if `Header` changes within one wire version.
-constexpr std::uint64_t kMagic = kHeaderRevision << 61 | std::uint64_t{kWireVersion} << 56 | 0x72'6f'74'63'6f'64'73;  // "sdoctor"
+constexpr std::uint64_t kMagic =
+    kHeaderRevision << 61 | std::uint64_t{kWireVersion} << 56 | 0x72'6f'74'63'6f'64'73;  // "sdoctor"
 constexpr Duration kBurstGap = 1ms, kRepeatGap = 10ms;
 constexpr int kFarewells = 10;
 

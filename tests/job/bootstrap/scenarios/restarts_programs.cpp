@@ -159,6 +159,23 @@ SENNIT_PROGRAM(late_caller) {
   return pause();
 }
 
+// Rank 1 says its address and crashes. Once the file `go` is there, rank 0 sends to it twice.
+SENNIT_PROGRAM(sender_to_dead) {
+  Job job = Job::join();
+  if (job.rank() == 1) {
+    say("dead", job.endpoint().address().to_string());
+    await("joined");
+    raise(SIGKILL);
+  }
+  say("joined");
+  await("go");
+  for (int tries = 0; tries < 2; ++tries) {
+    const Errc end = job.endpoint().async_send(Peer(1), 0, {}).wait().status.code();
+    printf("the send ended as %s\n", std::string(name(end)).c_str());
+  }
+  flush_and_exit(0);
+}
+
 // The first third of the ranks call `refresh` once the file `go` is there. The others keep reading from them.
 SENNIT_PROGRAM(refreshing_servers) {
   setlinebuf(stdout);

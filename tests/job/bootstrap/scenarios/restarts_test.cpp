@@ -130,6 +130,24 @@ static const sennit::test::Scenarios kTable{
       done
     )sh"},
 
+    // Another launcher's bootstrap server takes a dead rank's port, or nobody does.
+    {.name = "dead_rank_is_blamed_on_the_key", .seconds = 10, .open = "a send ends as peer_refused", .script = R"sh(
+      trial() {
+        rm -f dead joined go; : >"$log"
+        pair 90 --providers udp -- sender_to_dead & launcher=$!
+        control await 60 1 'rank 1 was ended'
+        if [[ $1 == taken ]]; then
+          job 90 --name other -n 1 --root $(<dead) -- sh -c 'touch serving; sleep 80' &
+          control within 60 test -e serving
+        fi
+        touch go; wait $launcher
+        control has 2 'ended as peer_'
+        has 0 peer_refused
+      }
+      control trial free
+      trial taken
+    )sh"},
+
     {.name = "run_ignores_signals_during_lookup", .script = R"sh(
       SENNIT_INTERFACE=lo timeout -k 15 2 sennit run -n 2 --nodes 2 --root nowhere.invalid:7000 -- true
       is $? 124

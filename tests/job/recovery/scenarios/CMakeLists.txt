@@ -1,1 +1,2 @@
 sennit_scenario_program(leaving_rank_in_c leaving_rank.c LINK Sennit::sennit)
+sennit_scenario_program(starved_recovery starved_recovery.cpp LINK Sennit::sennit)

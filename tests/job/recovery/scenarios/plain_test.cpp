@@ -2,6 +2,15 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
+    {.name = "recover_spins_after_lack_of_memory",
+     .seconds = 40,
+     .open = "a report is lost, or the job never goes on",
+     .script = R"sh(
+      trial() { SENNIT_LOG=off logged job $2 -n 3 --restart 999 -- starved_recovery $1 && has 0 WRONG; }
+      control trial fed 100
+      must trial starved $((SECONDS * 5 + 60))
+    )sh"},
+
     // One rank has an exception inside a save, or while its region is read. It dies of that, or lives on.
     {.name = "failed_call_kills_plain_job", .seconds = 12, .script = R"sh(
       ranks() { logged job 8 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; }

@@ -1,0 +1,64 @@
+// starved_recovery fed|starved. A job without `survive` loses its last rank in each of 200 rounds. With `starved`, the
+// N-th allocation of rank 1's `recover` fails in round N, and it calls again.
+#include "scenario/parts.hpp"
+
+using namespace scenario;
+
+static thread_local long allocations_left = 0;
+
+void* operator new(std::size_t size) {
+  void* memory = allocations_left != 0 && --allocations_left == 0 ? nullptr : std::malloc(size);
+  return memory != nullptr ? memory : throw std::bad_alloc();
+}
+
+static Recovery recover(Job& job, long allocations) {
+  allocations_left = allocations;
+  for (int tries = 0;; ++tries) {
+    try {
+      Recovery recovery = job.recover();
+      allocations_left = 0;
+      return recovery;
+    } catch (const std::bad_alloc&) {
+      continue;
+    } catch (const Error& error) {
+      allocations_left = 0;
+      if (error.code() != Errc::out_of_resources || tries > 2) throw;
+    }
+  }
+}
+
+int main(int, char** arguments) try {
+  setlinebuf(stdout);
+  const bool is_starved = arguments[1] == std::string("starved");
+  Job job = Job::join();
+  Checkpoint checkpoint(job);
+  int round = 0;
+  std::size_t lost = 0, fresh = 0;
+  const NamedBuffers state{{"round", round}};
+  for (bool is_armed = false, expects_news = false;;) {
+    try {
+      const int saved = round;
+      std::ignore = checkpoint.restore(state);
+      if (job.world().all_reduce(1) != 3) puts("WRONG size");
+      if (std::exchange(expects_news, false) && (lost != 1 || fresh != 1 || round != saved))
+        printf("WRONG: in round %d, rank %d was told of %zu lost and %zu new\n", saved, job.rank(), lost, fresh);
+      lost = fresh = 0;
+      if (round == 200) return job.world().barrier(), 0;
+      ++round;
+      checkpoint.save(state);
+      is_armed = expects_news = true;
+      job.world().barrier();
+      if (job.rank() == 2) usleep(3000), raise(SIGKILL);
+      job.world().barrier();
+    } catch (const PeerFailed&) {  // NOLINT(bugprone-empty-catch): it recovers below.
+    } catch (const Error& error) {
+      printf("round %d, rank %d: %s\n", round, job.rank(), error.what());
+    }
+    const Recovery recovery = recover(job, std::exchange(is_armed, false) && is_starved && job.rank() == 1 ? round : 0);
+    lost += recovery.lost.size();
+    fresh += recovery.replacements.size();
+  }
+} catch (const std::exception& error) {
+  printf("error: %s\n", error.what());
+  return 1;
+}
