@@ -6,6 +6,8 @@
 
 **Fix.** If `SENNIT_INTERFACE` chooses among a machine's addresses in the root's subnet, the job leaves the others alone. So does the root's machine, whose name is known to stand for the root.
 
+**Failed.** The first version asked the fabric's settings, in which `join` has always filled the interface in. That undid the older fix for IPv6.
+
 **Test.** The scenario of this name.
 
 **Limit.** A job that is given none of those addresses takes the port on all of them. The guide has always asked for the port to be free on each machine.

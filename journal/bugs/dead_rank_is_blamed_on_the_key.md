@@ -4,4 +4,4 @@
 
 **Cause.** By reading, such an endpoint lets a hello of epoch 0 through, which fails under its key and draws a rejection.
 
-**State.** It is open. No fix was tried, and it has no test yet.
+**State.** It is open, and the scenario of this name is an expected failure. Silence in place of that rejection would end it, but version 0.3 would then not be told of its `version_mismatch`, as the guide promises. A hello does not show its version.

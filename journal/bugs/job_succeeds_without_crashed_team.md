@@ -8,4 +8,6 @@
 
 **Why it stays.** Only the program knows whether a lost team's work was its own. `finish` would have to fail once in teams that have not read the event, which would break the rule that a failure stops only its own team.
 
+**Not tried.** That alone would not do either: the others would recover and finish again before the restart has come. `finish` would have to wait for the restarts that a launcher has promised, so launchers would need a say in the job's agreement. Failing only the restart of a team with a folder would break each farm that has one.
+
 **Test.** The scenario of this name is an expected failure.

@@ -32,7 +32,7 @@ int main(int, char** arguments) try {
   const bool is_starved = arguments[1] == std::string("starved");
   Job job = Job::join();
   Checkpoint checkpoint(job);
-  int round = 0;
+  int round = 0, errors = 0;
   std::size_t lost = 0, fresh = 0;
   const NamedBuffers state{{"round", round}};
   for (bool is_armed = false, expects_news = false;;) {
@@ -42,7 +42,7 @@ int main(int, char** arguments) try {
       if (job.world().all_reduce(1) != 3) puts("WRONG size");
       if (std::exchange(expects_news, false) && (lost != 1 || fresh != 1 || round != saved))
         printf("WRONG: in round %d, rank %d was told of %zu lost and %zu new\n", saved, job.rank(), lost, fresh);
-      lost = fresh = 0;
+      lost = fresh = errors = 0;
       if (round == 200) return job.world().barrier(), 0;
       ++round;
       checkpoint.save(state);
@@ -53,6 +53,7 @@ int main(int, char** arguments) try {
     } catch (const PeerFailed&) {  // NOLINT(bugprone-empty-catch): it recovers below.
     } catch (const Error& error) {
       printf("round %d, rank %d: %s\n", round, job.rank(), error.what());
+      if (++errors == 100) throw;
     }
     const Recovery recovery = recover(job, std::exchange(is_armed, false) && is_starved && job.rank() == 1 ? round : 0);
     lost += recovery.lost.size();
@@ -60,5 +61,6 @@ int main(int, char** arguments) try {
   }
 } catch (const std::exception& error) {
   printf("error: %s\n", error.what());
+  kill(getppid(), SIGTERM);  // A restart would only find the checkpoint lost.
   return 1;
 }
