@@ -79,12 +79,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K44 | A torch rank's `sys.exit(1)` counts as finished. | Fixed: `torch_failed_exit_passes_for_finished`. |
 | K45 | A `recv` waits for a rank that waits to commit. | **Open:** `survive_recv_waits_for_senders_thread`. It remains only beside other threads. The rest is fixed: `survive_uneven_rounds_wait_in_recv`. |
 | K46 | A log line that blocks stops a recovery. | Fixed: `stalled_log_stops_recovery`. |
-| K47 | Mercury hangs on a cancelled RPC to a dead server. | **Open:** none. |
+| K47 | Mercury hangs on a cancelled RPC to a dead server. | **Open:** none. A test would need a Mercury that is changed and built for the plug-in. |
 | K48 | A GPU's pointer in a former block of the host's is accepted. | **Open:** `gpu_pointer_in_former_host_block`. |
 | K133 | An access to a closed region causes recoveries without end. | Fixed: `closed_region_recovers_for_ever`. |
 | K134 | Small MPI sends grow their sender without a bound. | **Open:** `mpi_small_isends_exhaust_memory`. `MPI_Send` is fixed: `mpi_small_sends_exhaust_memory`. |
 | K135 | Open MPI 4.1.4's `MPI_Isend` leaks its datatype. | Fixed: `mpi_isend_leaks_datatypes`. |
-| K136 | Closing waits without a limit for a live receiver that has no room. | **Open:** none. |
+| K136 | Closing waits without a limit for a live receiver that has no room. | **Open:** none. A limit would [drop confirmed messages](bugs/finalize_drops_sent_messages.md), so `ClosingWaitsForAsLongAsALiveReceiverHasNoRoom` demands the wait. |
 | K137 | `revoke` hangs under a lock that a custom reduction needs. | [Shown to be impossible](bugs/revoke_waits_for_locked_reduction.md): `revoke_waits_for_locked_reduction`. |
 | K138 | One stopped thread stops its domain. | **Open:** `stopped_thread_stops_domain`. |
 | K139 | Without /proc, a region with an inaccessible page is accepted. | Fixed: `Regions.OnePageWithoutTheRightIsRefusedWithoutProc`. |

@@ -16,5 +16,7 @@ The standard still demands those attributes, and no descriptor shows them.
 
 **An attempt for polymorphic scalars.** In a small module, gfortran took a third specific procedure with a scalar `class(*)`, once the one for `type(*)` had two `class(*)` integers and the new one had one. It then saw the whole size.
 But it also chose that procedure for every plain number, whose kind the checks of writes and gathers need, and `sennit_all_gather` has no integer to tell the two apart by. It was not built into the library.
+In a second small module, a broadcast with the three procedures compiled once its root was `class(*)`, and arrays of known and of assumed rank still reached the one for `type(*)`. So a fix is possible for the calls that have an integer, but every plain scalar would take the new path. That is still to be tried in the library.
+A refusal is no shorter way: as `type(*)`, a polymorphic scalar has the same descriptor as one of its declared type.
 
 **Tests.** `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused` and `fortran_takes_array_from_intrinsic`. The scenario of this name and `fortran_refuses_array_from_intrinsic` are expected to fail.

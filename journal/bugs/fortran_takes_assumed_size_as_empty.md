@@ -8,6 +8,6 @@
 
 **Fix.** The check of gfortran's own descriptor refuses the upper bound -1 with any other lower bound. Arrays of known size arrive with the lower bound 1.
 
-**Cost.** An allocatable or pointer dummy of assumed rank keeps its bounds, and is refused if the last is -1.
+**Cost.** An allocatable or pointer dummy of assumed rank keeps its bounds, and is refused if the last is -1. No fix is possible for that. The descriptors of such an `a(-4:-1)` and of a dummy `b(-4:*)` were printed at `-O0` and `-O2`, and all fields but the address are equal. To undo the refusal would again drop the second's data with no error.
 
-**Test.** `fortran_takes_empty_row`.
+**Tests.** `fortran_takes_empty_row`. `fortran_refuses_upper_bound` shows the cost, and is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A rank leaves the launcher's PMIx server when its last session ends, and connects again for the next. In a traced hang, the server completed each fence with three of the four ranks. By its source, PMIx 5.0.8 answers a finalizing rank before it marks it as finalized. If its other thread sees the connection close in between, it lowers the number of ranks for good. It also lowers that of a fence which has already begun.
 
-**State.** It is a fault of the launcher's, and is open. A program avoids it by keeping one session open. It is too rare for an expected failure.
+**State.** It is a fault of the launcher's, and is open. A program avoids it by keeping one session open. It is too rare for an expected failure. Across hosts a second session always fails, which `mpi_second_session_fails_across_hosts` shows.
 
 **Test.** That scenario is about the plug-in's `MPI_Alltoall`, and demands what it did. Its program now leaves the first connection open, and passed 425 of 425 runs.
 

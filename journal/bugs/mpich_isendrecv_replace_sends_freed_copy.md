@@ -6,4 +6,4 @@
 
 **Fix.** Nothing is received in that case, so the caller's buffer is sent, and no copy is made.
 
-**Test.** The scenario of this name.
+**Test.** The scenario of this name. Without the fix it counted 3,685 wrong elements in both ABIs.

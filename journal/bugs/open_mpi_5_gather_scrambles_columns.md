@@ -17,4 +17,4 @@
 
 **Not tried.** Open MPI 4.0 chooses other algorithms, and a build that hides the symbols of `coll/tuned` keeps the last two faults.
 
-**Tests.** The scenario of this name, and `mpi_collectives_mix_datatypes`.
+**Tests.** The scenario of this name, `open_mpi_allgatherv_hangs_with_own_types` and `mpi_collectives_mix_datatypes`.

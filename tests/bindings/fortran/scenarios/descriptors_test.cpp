@@ -27,6 +27,12 @@ static const Scenarios kTable{
       control each ./a.out "column "{0,-2}
       must ./a.out column -1
     )sh"},
+    {.name = "fortran_refuses_upper_bound", .open = "It looks like an assumed-size array", .script = R"sh(
+      needs "a Fortran compiler" test -e "$build/fortran/sennit.mod"
+      control gfortran -I"$build/fortran" "$here/assumed_rank.f90" -L"$build/lib" -Wl,-rpath,"$build/lib" -lsennit_fortran
+      control each ./a.out 0 -2 "-1 selected"
+      must ./a.out -1
+    )sh"},
     {.name = "fortran_refuses_array_from_intrinsic",
      .open = "gfortran leaves the distance between the elements unset",
      .script = R"sh(

@@ -22,10 +22,10 @@ yielding() { mpi "$1" "$2" --mca mpi_yield_when_idle 1 "${@:3}"; }
 spinning() { mpi "$1" "$2" --mca mpi_yield_when_idle 0 "${@:3}"; }
 
 # across SECONDS HOSTS ARGUMENT...: a job on the lab's hosts, such as h0:2,h1:2. $mpirun replaces `sennit mpirun`.
-# With $as_by_ssh, the launcher's daemons inherit none of our variables.
+# With $as_by_ssh, the launcher's daemons inherit none of our variables, nor those that $also_dropped names.
 across() {
   local flags dropped agent=$tmp/agent$BASHPID
-  [[ $as_by_ssh ]] && dropped=$(printf -- '-u %s ' ${!SENNIT_*} ${!FI_*} SENNIT_MPIRUN_KEY{,_OFFER} FI_PROVIDER{,_PATH} FI_SENNIT_{MPI,ANNOUNCE})
+  [[ $as_by_ssh ]] && dropped=$(printf -- '-u %s ' ${!SENNIT_*} ${!FI_*} SENNIT_MPIRUN_KEY{,_OFFER} FI_PROVIDER{,_PATH} FI_SENNIT_{MPI,ANNOUNCE} $also_dropped)
   # The hosts share a file system and have equal process numbers, so each needs a TMPDIR of its own.
   printf '#!/bin/sh\n[ $1 != -x ] || shift\nTMPDIR=$(mktemp -d) exec env %s %s agent "$@"\n' "$dropped" "$netlab" >"$agent"
   chmod +x "$agent"

@@ -43,6 +43,21 @@ static const Scenarios kTable{
       passes '^0 wrong' yielding 60 4 $program
       has 8 '^0 wrong'
     )sh"},
+    {.name = "mpi_second_session_fails_across_hosts",
+     .versions = {kOpenMpi5},
+     .seconds = 15,
+     .cores = 2,
+     .open = "A second session uses the addresses of the first",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      lab 2
+      trial() { passes '^0 wrong' across 30 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program; has $1 '^0 wrong'; }
+      grep -v '"second"' "$here/programs/two_sessions.c" >one_session.c
+      from=$tmp compile one_session
+      control trial 4
+      compile two_sessions
+      trial 8
+    )sh"},
     {.name = "mpi_all_to_all_notices_silent_forwarder", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
       . "$here/mpi.sh"
       compile all_to_all

@@ -187,9 +187,17 @@ static const Scenarios kTable{
       . "$here/mpi.sh"
       compile mixed_types
       lab 2
-      trial() { passes '^0 wrong' across 60 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program "$@"; }
-      control each trial {"gather 6","bcast 70000"}" plain"
-      each trial "gather 6" "bcast 70000"
+      trial() { passes '^0 wrong' across $1 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program "${@:2}"; }
+      control each trial "30 "{"gather 6","bcast 70000"}" plain"
+      each trial "20 "{"gather 6","bcast 70000"}
+    )sh"},
+    {.name = "open_mpi_allgatherv_hangs_with_own_types", .versions = {kDebian, kOpenMpi5}, .cores = 4, .script = R"sh(
+      . "$here/mpi.sh"
+      compile mixed_types
+      lab 2
+      trial() { passes '^0 wrong' across $1 h0:2,h1:2 --mca mpi_yield_when_idle 1 -np 4 $program allgatherv 1026 $2; }
+      control trial 30 plain
+      trial 20
     )sh"},
     // These sizes get the algorithms that depend on the datatype.
     {.name = "mpi_collectives_mix_datatypes",
@@ -199,7 +207,22 @@ static const Scenarios kTable{
      .script = R"sh(
       . "$here/mpi.sh"
       compile mixed_types
+      control passes '^0 wrong' yielding 120 $1 $program $2 $3 plain
       passes '^0 wrong' yielding 120 $1 $program $2 $3
+    )sh"},
+    // Each MPI gets the call in which it gives a wrong answer, and does not hang or abort.
+    {.name = "mpi_empty_datatype_spoils_next_collective",
+     .versions = {kDebian, kOpenMpi5, kMpich},
+     .cores = 2,
+     .open = "A collective takes the empty message of the one before it",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      compile empty_type
+      lab 2
+      [[ $version == MPICH ]] && call=scatterv || call=scatter
+      trial() { passes ^RIGHT across 30 h0,h1 -np 2 $program $call $1; }
+      control trial plain
+      trial
     )sh"},
     {.name = "mpich_isendrecv_replace_gives_wrong_data",
      .cases = {"mpicc", "mpicc_abi"},
@@ -210,9 +233,28 @@ static const Scenarios kTable{
       [[ $1 == mpicc ]] || mpicc() { mpicc_abi "$@"; }
       compile mixed_types
       lab 2
-      trial() { MALLOC_PERTURB_=90 passes '^0 wrong' across 60 h0:2,h1:2 -np 4 $program "$@"; }
-      control trial replace 4 plain
-      each trial "replace 4" "replace_c 300000"
+      trial() { MALLOC_PERTURB_=90 passes '^0 wrong' across $1 h0:2,h1:2 -np 4 $program "${@:2}"; }
+      control trial 30 replace 4 plain
+      each trial "20 replace 4" "20 replace_c 300000"
+    )sh"},
+    {.name = "mpich_early_address_misses_repair",
+     .versions = {kMpich},
+     .cores = 2,
+     .open = "An address that dlsym gave before MPI_Init leads to MPICH's own call",
+     .script = R"sh(
+      . "$here/mpi.sh"
+      lab 2
+      trial() { passes '^0 wrong' across 30 h0,h1 -np 2 $program replace 4; }
+      compile mixed_types
+      control trial
+      cat >early.h <<<'
+        #include <dlfcn.h>
+        #include <mpi.h>
+        static __typeof__(&MPI_Isendrecv_replace) early;
+        __attribute__((constructor)) static void look_up(void) { early = dlsym(dlopen(0, RTLD_NOW), "MPI_Isendrecv_replace"); }
+        #define MPI_Isendrecv_replace early'
+      compile mixed_types -include early.h -ldl
+      trial
     )sh"},
     {.name = "mpich_isendrecv_replace_sends_freed_copy",
      .cases = {"mpicc", "mpicc_abi"},
@@ -224,15 +266,15 @@ static const Scenarios kTable{
       compile mixed_types
       lab 2
       trial() { MALLOC_PERTURB_=90 passes '^0 wrong' across 30 h0:1,h1:1 -np 2 $program "$@"; }
-      control trial line 300000 plain
+      control each trial "line "{20000,300000}" plain" "ring "{20000,300000}
       each trial "line 20000" "line 300000"
     )sh"},
     {.name = "mpich_mrecv_from_any_rank_crashes", .versions = {kMpich}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile mrecv_from_any
       lab 2
-      control passes ^RIGHT across 60 h0:2,h1:2 -np 4 $program plain
-      passes ^RIGHT across 60 h0:2,h1:2 -np 4 $program
+      control passes ^RIGHT across 30 h0:2,h1:2 -np 4 $program plain
+      passes ^RIGHT across 20 h0:2,h1:2 -np 4 $program
     )sh"},
     {.name = "mpi_small_isends_exhaust_memory",
      .versions = {kOpenMpi5, kMpich},

@@ -131,6 +131,30 @@ static const Scenarios kTable{
       esac
       has 0 "go through the plug-in"
     )sh"},
+    // The ranks share no key file, and the launcher is told to pass none of its variables on, or only one.
+    {.name = "mpich_envnone_drops_key", .versions = {kMpich}, .cores = 2, .script = R"sh(
+      . "$here/own_homes.sh"
+      compile secret
+      export LISTED=1 UNLISTED=1
+      also_dropped="LISTED UNLISTED"
+      script='export HOME=$(mktemp -d); echo "listed $LISTED, unlisted $UNLISTED."; exec "$0"'
+      trial() { passes "the job ran" across 90 h0,h1 "${@:2}" -np 2 /bin/sh -c "$script" $program; has 2 "$1"; }
+      control trial "listed 1, unlisted 1\."
+      for flag in -genv -env; do
+        trial "listed , unlisted \." ${flag}none
+        trial "listed 1, unlisted \." ${flag}list LISTED
+      done
+      SENNIT_KEY=chosen-for-this-job trial "listed , unlisted \." -genvnone
+    )sh"},
+    {.name = "mpirun_needs_ranks_errors", .seconds = 10, .open = "With --xml no rank is heard", .script = R"sh(
+      . "$here/own_homes.sh"
+      compile secret own_home.c
+      control passes "the job ran" across 90 h0,h1 -np 2 $program
+      logged across 90 h0,h1 --xml -np 2 $program &
+      control await 60 1 "the job ran|the job's key has not come"
+      has + "the job ran"
+      must wait $!
+    )sh"},
     // The key that is handed out is the one that SENNIT_ENCRYPT=1 has a rank work out from the command's file.
     {.name = "mpirun_hands_key_out_unread", .cores = 2, .script = R"sh(
       . "$here/own_homes.sh"

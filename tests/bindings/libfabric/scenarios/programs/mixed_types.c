@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { kStep = 1000000 };
 
@@ -63,19 +64,22 @@ static void shift_subarray(int has_large_count) {
 #endif
 }
 
-static void shift_along_line(void) {
+static void shift_numbers(int is_ring, int round) {
 #if MPI_VERSION >= 4
-  const int left = rank > 0 ? rank - 1 : MPI_PROC_NULL, right = rank < size - 1 ? rank + 1 : MPI_PROC_NULL;
+  const int left = is_ring || rank > 0 ? (rank + size - 1) % size : MPI_PROC_NULL;
+  const int right = is_ring || rank < size - 1 ? (rank + 1) % size : MPI_PROC_NULL;
   MPI_Request request = MPI_REQUEST_NULL;
+  for (int i = 0; i < ints; ++i) own[i] = rank * kStep + i + round;
+  if (rank > 0) usleep(20000);  // The data is then read after its sender's call has returned.
   if (is_plain) {
     MPI_Sendrecv_replace(own, ints, MPI_INT, right, 0, left, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   } else {
     MPI_Isendrecv_replace(own, ints, MPI_INT, right, 0, left, 0, MPI_COMM_WORLD, &request);
   }
   MPI_Wait(&request, MPI_STATUS_IGNORE);
-  for (int i = 0; i < ints; ++i) wrong += own[i] != (rank > 0 ? left : rank) * kStep + i;
+  for (int i = 0; i < ints; ++i) wrong += own[i] != (left != MPI_PROC_NULL ? left : rank) * kStep + i + round;
 #else
-  MPI_Abort(MPI_COMM_WORLD, 2);
+  MPI_Abort(MPI_COMM_WORLD, 2 + is_ring + round);
 #endif
 }
 
@@ -95,8 +99,8 @@ int main(int argc, char** argv) {
     for (int root = 0; root < 2; ++root) broadcast_column(root);
   } else if (strcmp(argv[1], "allgatherv") == 0) {
     gather_rows();
-  } else if (strcmp(argv[1], "line") == 0) {
-    shift_along_line();
+  } else if (strcmp(argv[1], "line") == 0 || strcmp(argv[1], "ring") == 0) {
+    for (int round = 0; round < 5; ++round) shift_numbers(strcmp(argv[1], "ring") == 0, round);
   } else {
     shift_subarray(strcmp(argv[1], "replace_c") == 0);
   }
