@@ -29,17 +29,18 @@ Borrower::~Borrower() {
 
 void Borrower::enter_epoch() { spares_due_ = now() + peer_timeout_ / 4; }
 
+bool Borrower::is_member(const Address& monitor) {
+  return std::ranges::count(monitor_.ask(&Membership::view)->members, monitor, &Member::monitor) != 0;
+}
+
 bootstrap::TransferResult Borrower::ask_once(const Address& monitor, Topic topic, ConstBytes question,
                                              std::size_t most_bytes, const OnWait& on_wait) {
   auto result =
       monitor_.with_disk_loans([&](DiskLoans& loans) { return loans.ask(monitor, topic, question, most_bytes); });
-  const auto is_member = [&] {
-    return std::ranges::count(monitor_.ask(&Membership::view)->members, monitor, &Member::monitor) != 0;
-  };
-  const bool was_member = is_member();
+  const bool was_member = is_member(monitor);
   while (!monitor_.wait_until([&](const Membership&) { return is_ready(result); }, now() + kOnWaitPeriod)) {
     keep_waiting(on_wait);
-    if (was_member && !is_member()) return {.status = Errc::peer_unreachable};
+    if (was_member && !is_member(monitor)) return {.status = Errc::peer_unreachable};
   }
   return result.get();
 }
@@ -86,7 +87,7 @@ Borrower::Found Borrower::lenders_among(std::span<const Member> all) {
   for (const Member& each : all) {
     known.insert(each.slot);
     if (machines.insert(machine_with(each)).second)
-      found.lenders.push_back({.monitor = each.monitor, .machine = each.machine});
+      found.lenders.push_back({.monitor = each.monitor, .is_member = view->contains(each), .machine = each.machine});
   }
   for (const Member& lost : view->former | std::views::reverse)
     found.absent += known.insert(lost.slot).second && machines.insert(machine_with(lost)).second ? 1 : 0;
@@ -136,18 +137,23 @@ void Borrower::tell(ConstBytes question, Told& told) {
 std::optional<bootstrap::Message> Borrower::ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
                                                 const OnWait& on_wait) {
   for (std::set<Address> exited;;) {
-    const auto result = ask_once(lender.monitor, Topic::disk, question, most_bytes, on_wait);
-    if (result.status.ok()) return std::move(*result.message);
-    pause(on_wait);
-    if (result.status == Errc::peer_exited || result.status == Errc::peer_closed || result.status == Errc::peer_refused)
+    // A member that has left since it was found would only be silent.
+    Status status;
+    if (lender.is_member == 0 || is_member(lender.monitor)) {
+      const auto result = ask_once(lender.monitor, Topic::disk, question, most_bytes, on_wait);
+      if ((status = result.status).ok()) return std::move(*result.message);
+      pause(on_wait);
+    }
+    if (status == Errc::peer_exited || status == Errc::peer_closed || status == Errc::peer_refused)
       exited.insert(lender.monitor);
     const auto is_there = [&](const Member& each) { return machine_with(each) == machine_with(lender); };
     const bool has_member = std::ranges::any_of(monitor_.ask(&Membership::view)->members, is_there);
-    if (result.status == Errc::peer_unreachable && !has_member) return std::nullopt;
+    if (status == Errc::peer_unreachable && !has_member) return std::nullopt;
     std::vector<Member> left = processes(on_wait);
     std::erase_if(left, [&](const Member& each) { return !is_there(each) || exited.contains(each.monitor); });
     if (left.empty() && !has_member) return std::nullopt;
     if (!left.empty()) lender.monitor = left.front().monitor;
+    lender.is_member = is_member(lender.monitor);
   }
 }
 

@@ -25,6 +25,7 @@ class Borrower final : public checkpoint::Lenders {
   /// The members, followed by the spares that have enlisted.
   std::vector<membership::Member> processes(const OnWait& on_wait);
   Found lenders_among(std::span<const membership::Member> all);
+  bool is_member(const Address& monitor);
   bootstrap::TransferResult ask_once(const Address& monitor, DiskLoans::Topic topic, ConstBytes question,
                                      std::size_t most_bytes, const OnWait& on_wait);
   /// Waits for a moment, or until the view or the spares have changed.

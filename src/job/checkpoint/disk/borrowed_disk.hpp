@@ -15,7 +15,7 @@ namespace sennit::checkpoint {
 
 struct Lender {
   Address monitor;
-  std::uint16_t unused = 0;
+  std::uint16_t is_member = 0;  ///< Whether it was one when it was found.
   MachineId machine = 0;
 };
 
