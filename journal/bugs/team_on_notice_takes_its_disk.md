@@ -13,6 +13,6 @@
 
 **Cost.** The leaver waits for the copying, and for up to a peer timeout for each member that is silent.
 
-**Limits.** If no heir can take the files, as on full disks, that is logged and the rank leaves. A spare does not know `copies`, and gives its files to two machines. The files are not checked on the way.
+**Limits.** If no heir can take the files, as on full disks, [the leaver gets an error](leaver_without_heir_succeeds.md). A spare does not know `copies`, and gives its files to two machines. The files are not checked on the way.
 
 **Test.** The scenario of this name.

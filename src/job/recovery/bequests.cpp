@@ -19,12 +19,18 @@ bool Bequests::await(Duration longest) const {
   return done_.get(), true;
 }
 
-void Bequests::attempt(const Path& folder, const std::function<void()>& work) const try {
+void Bequests::check() const {
+  if (failure_) throw Error(*failure_);
+}
+
+int Bequests::attempt(const Path& folder, const std::function<void()>& work) const try {
   if (!is_stopped_) work();
+  return 0;
 } catch (const std::system_error& error) {
-  if (error.code().value() == DiskLoans::kGoing) return;
-  log_.write(LogLevel::warn, "cannot copy {} to a machine that stays: {}", folder.string(),
-             cause_of(error.code().value()));
+  const int code = error.code().value();
+  if (code != DiskLoans::kGoing)
+    log_.write(LogLevel::warn, "cannot copy {} to a machine that stays: {}", folder.string(), cause_of(code));
+  return code;
 }
 
 void Bequests::add_heirs(std::vector<Member> processes) {
@@ -34,7 +40,7 @@ void Bequests::add_heirs(std::vector<Member> processes) {
                       processes.begin() + static_cast<std::ptrdiff_t>(mix(will_.self.slot) % processes.size()));
   for (const Member& each : processes) {
     if (!will_.leavers.contains(each.slot) && machines_.insert(machine_of(each.monitor, each.machine)).second)
-      heirs_.push_back(each.monitor);
+      heirs_.push_back({each.monitor, !has_spares_});
   }
 }
 
@@ -68,39 +74,90 @@ bool Bequests::is_member(const Address& monitor) {
 
 void Bequests::run() {
   add_heirs(members_and_spares(*monitor_.ask(&Membership::view), {}));
-  member_heirs_ = heirs_.size();
   for (const auto& entry : will_.folders) {
     const Path named = entry.first;
     KernelFileSystem files(named);
-    const auto visit = [&](std::uint64_t berth, const Path& team) {
-      if (will_.left_out.contains(berth)) return;
-      for (const std::string& name : files.list(team)) {
-        if (is_checkpoints_folder(name)) pass_on(named, team / name, entry.second);
+    std::map<std::uint64_t, Path> teams;
+    attempt(named, [&] { teams = teams_in(files, named); });
+    for (const auto& team : teams) {
+      std::vector<Path> folders;
+      if (!will_.left_out.contains(team.first))
+        attempt(team.second, [&] { folders = checkpoints_in(files, team.second); });
+      for (const Path& folder : folders) {
+        // One that cannot be listed, such as another user's, holds nothing that this job could restore.
+        if (attempt(folder, [&] { files.list(folder); }) == 0) pass_on(named, folder, entry.second);
       }
-    };
-    attempt(named, [&] {
-      visit(0, named);
-      for (const std::string& name : files.list(named)) {
-        if (const std::uint64_t berth = team_of_folder(name).value_or(0))
-          attempt(named / name, [&] { visit(berth, named / name); });
-      }
-    });
+    }
   }
+}
+
+Bequests::Heir* Bequests::heir_at(std::size_t index) {
+  if (index == heirs_.size() && !std::exchange(has_spares_, true)) add_heirs(live_spares());
+  return index < heirs_.size() ? &heirs_[index] : nullptr;
 }
 
 void Bequests::pass_on(const Path& named, const Path& folder, int copies) {
-  for (std::size_t heir = 0; copies >= 0; ++heir) {
-    if (heir == heirs_.size() && !std::exchange(has_spares_, true)) add_heirs(live_spares());
-    if (heir == heirs_.size()) return;
-    const auto ask_heir = [&](auto questions, std::size_t answer_bytes) { return ask(heir, questions, answer_bytes); };
-    if (!gone_.contains(heirs_[heir]))
-      attempt(folder, [&] { copies = bequeath(named, folder, ask_heir) ? copies - 1 : -1; });
+  const Duration patience = monitor_.ask(&Membership::patience);
+  std::list<Transfer> transfers;
+  std::deque<Heir*> last_resorts;  // They are cramped or have stalled, and get only a version that nobody else has.
+  std::size_t next = 0;
+  int taken = 0, failure = 0;
+  const auto start_next = [&] {
+    while (Heir* heir = heir_at(next)) {
+      ++next;
+      if (heir->is_gone) continue;
+      if (!heir->has_stalled) return start(transfers.emplace_back(*heir), named, folder, false);
+      last_resorts.push_back(heir);
+    }
+    if (taken != 0 || last_resorts.empty()) return;
+    start(transfers.emplace_back(*last_resorts.front()), named, folder, true);
+    last_resorts.pop_front();
+  };
+  const auto is_slow = [&](const Transfer& each) { return each.is_unanswered_for(patience); };
+  while (!is_stopped_ && taken <= copies) {
+    const std::size_t most = taken == 0 ? std::max(copies, 1) : copies - taken;
+    if (transfers.size() <= most && std::ranges::all_of(transfers, is_slow)) start_next();
+    if (transfers.empty()) break;
+    transfers.back().result.wait_for(kOnWaitPeriod);
+    bool is_needless = false;
+    transfers.remove_if([&](Transfer& each) {
+      if (taken != 0 && each.is_unanswered_for(will_.peer_timeout)) {
+        log_.write(LogLevel::warn, "cannot copy {} to {}: its disk has stalled", folder.string(),
+                   each.heir.monitor.to_string());
+        --copies;
+        return each.heir.has_stalled = true;
+      }
+      if (!is_ready(each.result)) return false;
+      const int code = attempt(folder, [&] {
+        const Bequest bequest = each.result.get();
+        is_needless |= bequest == Bequest::needless;
+        taken += bequest == Bequest::taken ? 1 : 0;
+        if (bequest == Bequest::cramped) last_resorts.push_back(&each.heir);
+      });
+      each.heir.is_gone = code == DiskLoans::kGoing;
+      if (code != 0 && !each.heir.is_gone) failure = code;
+      return true;
+    });
+    if (is_needless) return;
   }
+  if (taken != 0 || failure == 0) return;
+  failure_.emplace(Errc::system, fmt::format("this process has left on notice, and no machine that stays could take "
+                                             "its files of {}: {}; keep this machine's disk for the next job",
+                                             folder.string(), cause_of(failure)));
 }
 
-bootstrap::Message Bequests::ask(std::size_t heir, std::span<const bootstrap::Message> questions,
+void Bequests::start(Transfer& transfer, const Path& named, const Path& folder, bool may_cramp) {
+  const auto task = std::make_shared<std::packaged_task<Bequest()>>([=, this, &transfer] {
+    return bequeath(named, folder, may_cramp,
+                    [&](auto questions, std::size_t answer_bytes) { return ask(transfer, questions, answer_bytes); });
+  });
+  transfer.result = task->get_future();
+  transfer.thread = start_library_thread("sennit-bequest", [task] { (*task)(); });
+}
+
+bootstrap::Message Bequests::ask(Transfer& transfer, std::span<const bootstrap::Message> questions,
                                  std::size_t answer_bytes) {
-  const Address& address = heirs_[heir];
+  const Address& address = transfer.heir.monitor;
   std::vector<std::future<bootstrap::TransferResult>> results;
   monitor_.with_disk_loans([&](DiskLoans& loans) {
     for (const bootstrap::Message& question : questions)
@@ -108,15 +165,16 @@ bootstrap::Message Bequests::ask(std::size_t heir, std::span<const bootstrap::Me
   });
   bootstrap::Message answer;
   for (auto& future : results) {
+    transfer.asked = now();
     while (future.wait_for(kOnWaitPeriod) != std::future_status::ready) {
-      if (is_stopped_ || (heir < member_heirs_ && !is_member(address))) break;
+      if (transfer.is_given_up || (transfer.heir.is_member && !is_member(address))) break;
     }
+    transfer.asked = kNever;
     int failure = DiskLoans::kGoing;
-    if (!is_stopped_ && is_ready(future)) {
+    if (!transfer.is_given_up && is_ready(future)) {
       if (const auto result = future.get(); result.status.ok())
         failure = take_failure(answer = std::move(*result.message));
     }
-    if (failure == DiskLoans::kGoing) gone_.insert(address);
     if (failure != 0) throw std::system_error(failure, std::generic_category());
   }
   return answer;

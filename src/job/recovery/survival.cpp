@@ -491,10 +491,15 @@ std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet&
 
 bool Survival::hand_disk_on(const membership::SlotSet& leavers, bool has_flushed, Duration longest) {
   const std::pair occasion(view_ ? epoch_ + 1 : 0, has_flushed);
-  if (bequests_.contains(occasion)) return bequests_.at(occasion).await(longest);
+  const auto is_done = [&] {
+    if (!bequests_.at(occasion).await(longest)) return false;
+    if (!view_) bequests_.at(occasion).check();  // A spare leaves at once.
+    return true;
+  };
+  if (bequests_.contains(occasion)) return is_done();
   const auto [view, self] = monitor_.ask([](const Membership& each) { return std::pair(each.view(), each.self()); });
   if (!view || job_.launch.size == 1) return true;
-  Bequests::Will will{job_.ledger->folders(), {}, leavers, self, job_.launch.size};
+  Bequests::Will will{job_.ledger->folders(), {}, leavers, self, job_.launch.size, job_.fabric.settings().peer_timeout};
   for (const std::string& named : monitor_.with_disk_loans([](DiskLoans& loans) { return loans.folders(); }))
     will.folders.try_emplace(named, CheckpointOptions().copies);
   if (will.folders.empty()) return true;
@@ -511,18 +516,27 @@ bool Survival::hand_disk_on(const membership::SlotSet& leavers, bool has_flushed
     }
   }
   if (has_flushed) will.left_out.insert(job_.ledger->team.berth);
-  return bequests_.try_emplace(occasion, monitor_, std::move(will), Log(job_.fabric.settings()))
-      .first->second.await(longest);
+  bequests_.try_emplace(occasion, monitor_, std::move(will), Log(job_.fabric.settings()));
+  return is_done();
+}
+
+// After a flush to disks that stay, only the other teams' files are at stake.
+void Survival::throw_unless_disk_handed_on() const {
+  for (const bool has_flushed : {true, false}) {
+    const auto found = bequests_.find({epoch_ + 1, has_flushed});
+    if (found != bequests_.end() && found->second.await(Duration::zero())) return found->second.check();
+  }
 }
 
 bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
-  flush_checkpoints(job_, in_world(on_wait), on_wait);
+  const bool has_flushed = flush_checkpoints(job_, in_world(on_wait), on_wait);
   const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
   takes_last_copies_ = staying.empty() && saves_only_in_memory(job_, in_world(on_wait));
   if (!is_leaving_) return true;
   const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
   bool is_passed_on = false;
-  while (!(is_passed_on = hand_disk_on(leavers, !staying.empty(), kOnWaitPeriod)) && !monitor_.ask(is_over))
+  while (!(is_passed_on = hand_disk_on(leavers, has_flushed && !staying.empty(), kOnWaitPeriod)) &&
+         !monitor_.ask(is_over))
     InOnWait::call(on_wait);
   if (!is_passed_on || staying.empty()) return is_passed_on;
   for (int round = 0; !hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, job_.leaving}); ++round) {
@@ -573,7 +587,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
                   "all ranks have left on notice, and what they had saved is lost with them: give each checkpoint a "
                   "folder, from which a later job can go on");
     }
-    if (has_left_) return {.has_left = true};
+    if (has_left_) return throw_unless_disk_handed_on(), Recovery{.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
     enter_epoch(next);

@@ -99,8 +99,10 @@ class Survival {
   bool secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait);
   /// Passes this disk's checkpoints on, if this is a spare, or the first of its team's ranks here and all of those
   /// leave. The team's own are left out if it `has_flushed` them to disks that stay. Returns whether that is done in
-  /// time.
+  /// time. If no machine that stays could take them, it throws in a spare. A member first leaves, and then calls the
+  /// next.
   bool hand_disk_on(const membership::SlotSet& leavers, bool has_flushed, Duration longest);
+  void throw_unless_disk_handed_on() const;
   /// Announces this rank's notice, and hands its copies on. It leaves once that is due, if they have arrived, or if
   /// nobody stays and they are all on disk. Returns whether a notice in the team has ended the wait for replacements.
   bool follow_notice();

@@ -1,6 +1,7 @@
 // Checkpoints on real disks, between real processes. `sennit sim power-cuts` tries the protocol itself much harder.
 #include <gtest/gtest.h>
 
+#include "job/checkpoint/disk/bequest.hpp"
 #include "job/checkpoint/disk/format.hpp"
 #include "support/jobs.hpp"
 #include "support/skip.hpp"
@@ -318,6 +319,27 @@ TEST(OnDisk, AnotherUsersFolderIsRefused) {
   SENNIT_SKIP_WITHOUT(::geteuid() == 0, "root, to give a folder away");
   const ShellResult result = run("mkdir -p a/checkpoint; chown 60002 a/checkpoint; job 0 a restore,save; rmdir a/*");
   expect_count(result, "is a link or belongs to another user", 2);
+}
+
+TEST(OnDisk, ABequestReplacesNoFileAndStaysBelowTheNamedFolder) {
+  const checkpoint::Path named = fmt::format("{}/bequest-{}", testing::TempDir(), ::getpid());
+  run(fmt::format("job 0 {0} save; job 0 {0}/other save", named.string()));
+  const auto inodes = [&] { return shell(fmt::format("find {} -printf '%i %p\\n' | sort", named.string())).output; };
+  const std::string before = inodes();
+  // The heir has this very disk, so the answer to the offer is changed to ask for every file.
+  const auto bequeath = [&](const checkpoint::Path& folder) {
+    bool is_offer = true;
+    checkpoint::bequeath(named, folder, false, [&](auto questions, std::size_t /*answer_bytes*/) {
+      bootstrap::Message answer;
+      for (const bootstrap::Message& question : questions) answer = checkpoint::take_bequest(question);
+      if (std::exchange(is_offer, false)) std::ranges::fill(answer, std::byte{1});
+      return answer;
+    });
+  };
+  bequeath(named / "checkpoint");
+  EXPECT_EQ(inodes(), before);
+  EXPECT_THROW(bequeath(named / "other" / "checkpoint"), std::system_error);
+  std::filesystem::remove_all(named);
 }
 
 TEST(OnDisk, NoNameOfACheckpointLeavesItsFolder) {

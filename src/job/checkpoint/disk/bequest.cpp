@@ -15,19 +15,28 @@ using bootstrap::Message;
 using Kind = Entry::Kind;
 
 constexpr std::size_t kMostPiecesAtOnce = 64;
+// No answer waits for more than this to reach the disk, so a large file does not make its heir seem stalled.
+constexpr std::uint64_t kMostUnsyncedBytes = 64 << 20;
 
 /// The named folder follows, then the checkpoint's, and then the bytes of a piece.
 struct Question {
   enum class Step : std::uint64_t {
     offer,  ///< The answer has a byte for each of the version's files, which is 1 if the heir wants it.
+    room,   ///< The answer is a `Room`.
     piece,  ///< Adds to a file, under a name of its own.
-    end,    ///< Syncs that file, and puts it into its place.
+    synced_piece,
+    end,  ///< Syncs that file, and puts it into its place.
   } step;
   WriteId id;
   std::uint64_t file = 0;        ///< 0 for the ancestry, or a part's number plus one.
   std::uint64_t token = 0;       ///< A number that no other process uses.
   std::uint64_t size_bytes = 0;  ///< That of the whole file.
   std::uint32_t named_bytes = 0, folder_bytes = 0;
+};
+
+struct Room {
+  std::uint64_t free_bytes = UINT64_MAX;
+  std::uint64_t reserved_bytes = 0;  ///< What the teams that write to that disk need for their next versions.
 };
 
 void require(bool holds, std::errc otherwise = std::errc::protocol_error) {
@@ -77,6 +86,53 @@ Message wanted_files(FileSystem& files, const Path& folder, const WriteId& id) {
   return wanted;
 }
 
+/// Only a team that writes to a disk leaves a claim there. It needs room for two versions.
+std::uint64_t reserve_of(FileSystem& files, const Path& folder) {
+  const Listing listing(files, folder);
+  if (std::ranges::count(listing.entries, Kind::claim, &Entry::kind) == 0) return 0;
+  std::uint64_t largest = 0, all = 0;
+  for (const Entry& entry : listing.entries) {
+    if (entry.kind == Kind::claim || entry.kind == Kind::mark) continue;
+    std::uint64_t bytes = 0;
+    for (const std::string& name : files.list(folder / entry.name())) {
+      if (const std::unique_ptr<OpenFile> file = files.open(folder / entry.name() / name)) bytes += file->size_bytes();
+    }
+    largest = std::max(largest, bytes);
+    all += bytes;
+  }
+  return 2 * largest - std::min(all, 2 * largest);
+}
+
+Room room_for(FileSystem& files, const Path& named, Path folder) {
+  Room room;
+  std::error_code failure;
+  while (!exists(folder, failure) && folder.has_relative_path()) folder = folder.parent_path();
+  // Some file systems report no size.
+  if (const auto disk = space(folder, failure); !failure && disk.capacity != 0) room.free_bytes = disk.available;
+  const auto if_readable = [](const auto& work) {
+    try {
+      work();
+    } catch (const std::system_error&) {
+      return;  // This job writes to no folder that it cannot read.
+    }
+  };
+  if_readable([&] {
+    for (const auto& team : teams_in(files, named)) {
+      if_readable([&] {
+        for (const Path& each : checkpoints_in(files, team.second))
+          if_readable([&] { room.reserved_bytes += reserve_of(files, each); });
+      });
+    }
+  });
+  return room;
+}
+
+bool is_checkpoint_below(const Path& named, const Path& folder) {
+  const Path name = folder.filename(), team = folder.parent_path().filename();
+  return named.is_absolute() && is_checkpoints_folder(name.native()) &&
+         (folder == named / name || (team_of_folder(team.native()) && folder == named / team / name));
+}
+
 // The team may never write to this disk, and so never tidy it.
 void remove_replaced(FileSystem& files, const Path& folder, const WriteId& id) {
   const std::optional<Ancestry> ancestry = Ancestry::read(files, folder, id);
@@ -91,8 +147,10 @@ void remove_replaced(FileSystem& files, const Path& folder, const WriteId& id) {
 void send_file(OpenFile& file, Question question, const Path& named, const Path& folder, const AskHeir& ask) {
   question.size_bytes = file.size_bytes();
   std::vector<Message> pieces;
-  for (std::uint64_t sent = 0; sent < question.size_bytes;) {
+  for (std::uint64_t sent = 0, synced = 0; sent < question.size_bytes;) {
     if (pieces.size() == kMostPiecesAtOnce) ask(std::exchange(pieces, {}), 0);
+    if (sent - synced >= kMostUnsyncedBytes) synced = sent;
+    question.step = sent != 0 && synced == sent ? Question::Step::synced_piece : Question::Step::piece;
     Message& piece = pieces.emplace_back(message_of(question, named, folder));
     const std::size_t count = std::min(question.size_bytes - sent, kMostQuestionBytes - piece.size());
     piece.resize(piece.size() + count);
@@ -106,19 +164,47 @@ void send_file(OpenFile& file, Question question, const Path& named, const Path&
 
 }  // namespace
 
-bool bequeath(const Path& named, const Path& folder, const AskHeir& ask) {
+std::vector<Path> checkpoints_in(ReadableFiles& files, const Path& team) {
+  std::vector<Path> folders;
+  for (const std::string& name : files.list(team)) {
+    if (is_checkpoints_folder(name)) folders.push_back(team / name);
+  }
+  return folders;
+}
+
+std::map<std::uint64_t, Path> teams_in(ReadableFiles& files, const Path& named) {
+  std::map<std::uint64_t, Path> teams{{0, named}};
+  for (const std::string& name : files.list(named)) teams.try_emplace(team_of_folder(name).value_or(0), named / name);
+  return teams;
+}
+
+Bequest bequeath(const Path& named, const Path& folder, bool may_cramp, const AskHeir& ask) {
   KernelFileSystem files(named);
   const WriteId id = Listing(files, folder).latest_committed();
   const std::map<std::string, Path> own = files_of(files, folder, id);
-  if (own.empty()) return false;
-  const Message wanted = ask(std::array{message_of({Question::Step::offer, id}, named, folder)}, id.parts + 1);
-  require(wanted.size() == id.parts + 1);
-  for (std::size_t number = 0; number < wanted.size(); ++number) {
-    if (wanted[number] == std::byte{0} || !own.contains(name_of(number))) continue;
-    if (const std::unique_ptr<OpenFile> file = files.open(own.at(name_of(number))))
-      send_file(*file, {Question::Step::piece, id, number, unguessable_number()}, named, folder, ask);
-  }
-  return true;
+  if (own.empty()) return Bequest::needless;
+  const auto answer_to = [&](Question::Step step, std::size_t answer_bytes) {
+    Message answer = ask(std::array{message_of({step, id}, named, folder)}, answer_bytes);
+    require(answer.size() == answer_bytes);
+    return answer;
+  };
+  const Message wanted = answer_to(Question::Step::offer, id.parts + 1);
+  const auto for_each_wanted = [&](const auto& use) {
+    for (std::size_t number = 0; number < wanted.size(); ++number) {
+      if (wanted[number] == std::byte{0} || !own.contains(name_of(number))) continue;
+      if (const std::unique_ptr<OpenFile> file = files.open(own.at(name_of(number)))) use(number, *file);
+    }
+  };
+  std::uint64_t bytes = 0;
+  for_each_wanted([&](std::size_t /*number*/, OpenFile& file) { bytes += file.size_bytes(); });
+  if (bytes == 0) return Bequest::taken;
+  const auto room = load<Room>(answer_to(Question::Step::room, sizeof(Room)).data());
+  require(bytes <= room.free_bytes, std::errc::no_space_on_device);
+  if (room.free_bytes - bytes < room.reserved_bytes && !may_cramp) return Bequest::cramped;
+  for_each_wanted([&](std::size_t number, OpenFile& file) {
+    send_file(file, {Question::Step::piece, id, number, unguessable_number()}, named, folder, ask);
+  });
+  return Bequest::taken;
 }
 
 Path named_in_bequest(ConstBytes question) try {
@@ -132,9 +218,14 @@ Message take_bequest(ConstBytes question) {
   const auto asked = load<Question>(take(question, sizeof(Question)));
   const Path named = take_path(question, asked.named_bytes), folder = take_path(question, asked.folder_bytes);
   const WriteId& id = asked.id;
-  require(id.is_possible() && asked.file <= id.parts && is_checkpoints_folder(folder.filename().string()));
+  require(id.is_possible() && asked.file <= id.parts && is_checkpoint_below(named, folder));
   KernelFileSystem files(named);
   if (asked.step == Question::Step::offer) return wanted_files(files, folder, id);
+  if (asked.step == Question::Step::room) {
+    Message answer(sizeof(Room));
+    store(answer.data(), room_for(files, named, folder));
+    return answer;
+  }
 
   const Path version = folder_to_add_to(files, folder, id), file = version / name_of(asked.file);
   const Path unfinished = fmt::format("{}.{:016x}", file.string(), asked.token);
@@ -142,10 +233,16 @@ Message take_bequest(ConstBytes question) {
     make_folders(files, version);
     files.append(unfinished, question);
     if (asked.step == Question::Step::piece) return {};
+    files.write(unfinished, {}, {});
+    if (asked.step == Question::Step::synced_piece) return {};
     const std::unique_ptr<OpenFile> whole = files.open(unfinished);
     require(whole && whole->size_bytes() == asked.size_bytes, std::errc::io_error);
-    files.write(unfinished, {}, {});
-    files.rename(unfinished, file);
+    // Another leaver may have been quicker.
+    if (files_of(files, folder, id).contains(name_of(asked.file))) {
+      files.remove(unfinished);
+    } else {
+      files.rename(unfinished, file);
+    }
   } catch (const std::system_error&) {
     files.remove(unfinished);
     throw;
