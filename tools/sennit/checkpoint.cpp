@@ -1,5 +1,7 @@
 // `sennit checkpoint list|verify FOLDER...`: shows what jobs have stored on disk. Neither changes a file.
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <numeric>
 #include <set>
@@ -40,6 +42,17 @@ bool may_be_folder(const Path& path) {
          ((is_checkpoints_folder(name) || team_of_folder(name)) && is_symlink(path) && !exists(path));
 }
 
+/// Follows links, except one that stands in the place of a checkpoint's or a team's folder, as `FOLDER/*` may name it.
+Path resolve(FileSystem& files, const std::string& typed) {
+  Path path = std::filesystem::absolute(typed);
+  if (!path.has_filename()) path = path.parent_path();
+  const std::string name = path.filename();
+  const std::optional<std::uint64_t> team = team_of_folder(name);
+  const bool is_within = team ? exists(path.parent_path() / sign_of_team(*team))
+                              : is_checkpoints_folder(name) && !Listing(files, path).entries.empty();
+  return is_within ? canonical(path.parent_path()) / name : canonical(path);
+}
+
 /// By the names of their own folders, which may also be given directly.
 std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vector<std::string>& folders) {
   std::map<std::string, Stored> all;
@@ -47,11 +60,11 @@ std::map<std::string, Stored> find_checkpoints(FileSystem& files, const std::vec
   const auto consider = [&](const Path& folder) {
     const std::string name = folder.filename(), above = folder.parent_path().filename();
     const std::string team = team_of_folder(above) ? above + "/" : "";
-    if (name.starts_with(folder_name_of("")) && may_be_folder(folder) && seen.insert(weakly_canonical(folder)).second)
+    if (is_checkpoints_folder(name) && may_be_folder(folder) && seen.insert(folder).second)
       add(all[team + name], files, folder);
   };
   for (const std::string& typed : folders) {
-    const Path folder = std::filesystem::canonical(typed);
+    const Path folder = resolve(files, typed);
     if (!is_directory(folder)) continue;
     consider(folder);
     for (const std::string& name : files.list(folder)) {
@@ -70,7 +83,8 @@ WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
   return latest;
 }
 
-/// Reports each record that is damaged or cannot be read. Returns nothing if only one of the latter could tell.
+/// What a job with these disks would pass over. Reports each record that is damaged or cannot be read. Returns nothing
+/// if only one of the latter could tell.
 std::optional<Ancestry> ancestry_in(FileSystem& files, std::span<const Path> folders, const WriteId& id,
                                     std::string& report) {
   std::optional<Ancestry> found;
@@ -87,7 +101,13 @@ std::optional<Ancestry> ancestry_in(FileSystem& files, std::span<const Path> fol
       has_unreadable = true;
     }
   }
-  return found || has_unreadable ? found : Ancestry::unrecorded(id, has_damaged);
+  if (!found && has_unreadable) return std::nullopt;
+  Ancestry ancestry = found.value_or(Ancestry::unrecorded(id, has_damaged));
+  for (const Path& folder : folders) {
+    for (const WriteId& write : Listing(files, folder).interrupted())
+      ancestry.add(Ancestor{write, Ancestor::Kind::interrupted});
+  }
+  return ancestry;
 }
 
 void list(FileSystem& files, const Stored& stored) {
@@ -158,10 +178,19 @@ Path link_towards(FileSystem& files, const Path& folder, const WriteId& id) {
   return link != paths.end() ? *link : Path();
 }
 
-/// Whether a job of this user would refuse to enter the checkpoint's folder, or the version's.
+/// Whose job a folder within the named one is for. Root checks for its owner, if that user may write to the named one.
+uid_t user_of(const Path& named, const Path& within) {
+  struct stat outer{}, inner{};
+  if (::geteuid() != 0 || ::stat(named.c_str(), &outer) != 0 || ::stat(within.c_str(), &inner) != 0) return ::geteuid();
+  return (outer.st_mode & (S_IWGRP | S_IWOTH)) != 0 && inner.st_uid != 0 ? inner.st_uid : outer.st_uid;
+}
+
+/// Whether that user's job would refuse to enter the checkpoint's folder, or the version's.
 bool is_foreign(const Path& folder, const WriteId& id) try {
   const Path above = folder.parent_path();
-  KernelFileSystem files(team_of_folder(above.filename().string()) ? above.parent_path() : above);
+  const Path top = team_of_folder(above.filename().string()) ? above : folder;
+  KernelFileSystem files(top.parent_path());
+  files.trust(user_of(top.parent_path(), top));
   for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) files.list(folder / Entry{id, kind}.name());
   return false;
 } catch (const std::system_error& error) {

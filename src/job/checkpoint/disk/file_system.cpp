@@ -116,7 +116,7 @@ Path KernelFileSystem::below_named(const Path& path) const {
 
 // A network file system may show another owner for all that a user makes there.
 bool KernelFileSystem::is_trusted(uid_t owner, const FileDescriptor& parent) const {
-  if (owner == ::geteuid() || owner == 0 || owner == shown_owner_) return true;
+  if (owner == ::geteuid() || owner == 0 || owner == other_user_ || owner == shown_owner_) return true;
   const std::string name = ".sennit-owner-" + std::to_string(unguessable_number());
   const FileDescriptor probe(::openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!probe) return false;

@@ -84,6 +84,8 @@ class KernelFileSystem final : public FileSystem {
   std::uint64_t identity(const Path& folder) override;
   /// Adds to a file, which it makes if need be. A `write` of nothing then syncs that.
   void append(const Path& path, ConstBytes bytes);
+  /// Has it enter this user's folders too.
+  void trust(uid_t user) { other_user_ = user; }
 
  private:
   /// The names that lead from `named_` down to the path. There are none unless it is below that.
@@ -97,6 +99,7 @@ class KernelFileSystem final : public FileSystem {
 
   Path named_;
   std::stop_token stop_;
+  uid_t other_user_ = 0;
   mutable std::optional<uid_t> shown_owner_;  ///< The owner that a new file of ours has last been seen to get.
 };
 
