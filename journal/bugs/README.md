@@ -93,8 +93,14 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [notice_in_recover_takes_disks_copies](notice_in_recover_takes_disks_copies.md) | fixed | Machines that left within `recover` took the only files of some parts |
 | [job_ignores_signs_of_teams](job_ignores_signs_of_teams.md) | fixed | A team whose folder was missing began afresh beside its sign |
 | [verify_passes_damaged_ancestors](verify_passes_damaged_ancestors.md) | fixed | A damaged record of ancestors counted as none |
-| [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | open | A commit that was cut short can stop a much later job |
-| [flush_asks_departed_lenders](flush_asks_departed_lenders.md) | open | A team that has only restored is slow to leave after others have left |
+| [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | partly fixed | A commit that was cut short can stop a much later job |
+| [flush_asks_departed_lenders](flush_asks_departed_lenders.md) | fixed | A team that has only restored is slow to leave after others have left |
+| [leaver_without_heir_succeeds](leaver_without_heir_succeeds.md) | fixed | A leaver whose files nobody could take exited with 0 |
+| [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) | fixed | Another team's stalled disk held a leaver and its files |
+| [bequest_fills_disks_that_stay](bequest_fills_disks_that_stay.md) | partly fixed | A leaver's files took the room for other teams' next versions |
+| [bequest_replaces_files](bequest_replaces_files.md) | partly fixed | A holder of the key could replace a checkpoint's files |
+| [verify_fails_for_root](verify_fails_for_root.md) | fixed | `verify` failed for root on a user's folder |
+| [verify_passes_folder_that_no_job_reads](verify_passes_folder_that_no_job_reads.md) | fixed | `verify` passed a renamed or linked folder |
 | [unseen_folder_counts_as_empty](unseen_folder_counts_as_empty.md) | fixed | A folder that could not be seen counted as empty |
 | [marks_break_backups](marks_break_backups.md) | open | The marks on other machines get in the way of backups |
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
@@ -951,5 +957,3 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 ## Found in a86206d6 and its fixes
 
 - [mpich_isendrecv_replace_sends_freed_copy](mpich_isendrecv_replace_sends_freed_copy.md) is fixed.
-- [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) is open.
-- [bequest_fills_disks_that_stay](bequest_fills_disks_that_stay.md) is open.

@@ -44,6 +44,29 @@ static const std::string kNotice = kOwnDisks + R"sh(
   take_away() { local slot; notify "$@"; for slot; do rm -rf disk${order:slot:1}/a; done; }
 )sh";
 
+/// `limit MEGABYTES...` gives the first hosts empty disks of those sizes. A part has 2.5 MB. `has_parts HOST COUNT` is
+/// whether so many are committed there. `leave SLOT` gives notice and returns the status, and `end` kills the others.
+static const std::string kHeirs = kNotice + R"sh(
+  limit() { local host=0 size; for size; do control netlab on $((host++)) mount -t tmpfs -o size=${size}m none $tmp/own; done; }
+  has_parts() { (($(netlab on $1 find $tmp/own -path '*.format-1/part-?' | wc -l) == $2)); }
+  await_parts() { local host=0 count; for count; do control within 60 has_parts $((host++)) $count; done; }
+  leave() { rm -f started.*; netlab on ${order:$1:1} kill -USR1 $(pid_of $1); wait ${launchers[$1]}; }
+  end() { local slot; for ((slot = 0; slot < ${#order}; slot++)); do netlab on ${order:slot:1} kill -KILL $(pid_of $slot); done 2>/dev/null; wait; }
+)sh";
+
+/// `go_on WORD...` leaves version 2, in the folder `$id`, committed on disk 0 and only written on disk 1. A job with
+/// these words follows on disks 1 and 2, and then one on disks 2 and 3.
+static const std::string kInterruptedCommit = R"sh(
+  on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+  go_on() {
+    rm -rf m? old
+    control on_disks 01 7 flush; cp -r m1 old
+    control on_disks 01 8 flush
+    id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
+    control on_disks 12 "$@"; control on_disks 23 9 10 11 flush
+  }
+)sh";
+
 /// `trial OUTCOME SECONDS WORD...` runs silent_team.py, which must report that outcome in time.
 /// The disks are in memory, so that no other test's writes are timed.
 static const std::string kSilentTeam = R"sh(
@@ -361,18 +384,51 @@ static const sennit::test::Scenarios kTable{
       must test -s m0/checkpoint/version-3.*/part-0
       must logged job 40 -n 1 -- $python $here/on_disks.py m@ 1 4 flush; has 1 'restored 3'
     )sh"},
-    {.name = "interrupted_commit_blocks_later_jobs", .open = "The last job is refused", .script = R"sh(
-      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
-      trial() {
-        rm -rf m? old
-        control on_disks 01 7 flush; cp -r m1 old
-        control on_disks 01 8 flush
-        id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
-        control on_disks 12 "$@"; control on_disks 23 9 10 11 flush
-        must on_disks 0123 12 flush
-      }
+    {.name = "interrupted_commit_blocks_later_jobs", .script = kInterruptedCommit + R"sh(
+      trial() { go_on "$@"; must $sennit checkpoint verify m?; must on_disks 0123 12 flush; }
       control trial 8 flush
       trial flush
+      logged must on_disks 0123; has 4 'restored 12'; must $sennit checkpoint verify m?
+      # A mark beside the folder shows that a job has made the version durable.
+      go_on flush; touch $id.durable
+      $sennit checkpoint verify m?; is $? 1
+      logged on_disks 0123 12 flush; has + 'two histories'; must test -s m0/checkpoint/version-2.*/part-0
+    )sh"},
+    {.name = "unwitnessed_interruption_blocks_later_jobs",
+     .open = "The last job is refused",
+     .script = kInterruptedCommit + R"sh(
+      trial() { go_on "$@"; must on_disks 023 12 flush; }
+      control trial 8 flush
+      trial flush
+    )sh"},
+    {.name = "verify_passes_folder_that_no_job_reads", .seconds = 15, .script = R"sh(
+      control job 40 -n 1 -- $python $here/on_disks.py saved 0 5 flush
+      fresh() { rm -rf night far; cp -a saved night; }
+      # `judge FOLDER...`: the command passes exactly if a job restores the version.
+      judge() {
+        $sennit checkpoint verify "$@"; local passes=$(($? == 0))
+        logged job 40 -n 1 -- $python $here/on_disks.py night 0; has $passes 'restored 5'
+      }
+      fresh; control judge night; control judge night/*
+      ln -s night checkpoint; control judge checkpoint
+      fresh; mv night/checkpoint{,.bak}; judge night
+      fresh; mkdir far; mv night/checkpoint far; ln -s ../far/checkpoint night; judge night/*; judge night/*/
+      # Whichever name the folder lists first must not hide the other.
+      for n in 1 2 3 4 5 6; do
+        fresh; mv night/checkpoint{,-$n}; ln -s checkpoint-$n night/checkpoint; judge night
+        fresh; ln -s checkpoint night/checkpoint.$n; judge night
+      done
+      control job 40 -n 2 -- $python $here/on_disks.py a 00 teams 5 flush; control $sennit checkpoint verify a/*
+      mkdir other; mv a/team-1 other; ln -s ../other/team-1 a; $sennit checkpoint verify a/*; is $? 1
+    )sh"},
+    {.name = "verify_fails_for_root", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py a 00 teams 9 flush
+      control $sennit checkpoint verify a
+      needs 'other users' chown -R 60002 a
+      must $sennit checkpoint verify a
+      chown 0 a; chmod 1777 a; must $sennit checkpoint verify a
+      chown 60003 a/team-1/checkpoint; logged $sennit checkpoint verify a; is $? 1; has 1 'another user'
+      chown 60002 a/team-1/checkpoint; chmod 755 a; logged $sennit checkpoint verify a; is $? 1; has 2 'another user'
     )sh"},
     // Host 0 has only the mark of the first history, and comes too late for the restore of the second.
     {.name = "mark_replaces_other_historys_mark", .seconds = 15, .script = kOwnDisks + R"sh(
@@ -494,6 +550,72 @@ static const sennit::test::Scenarios kTable{
       trial notify; control has 2 'restored 9'
       rm -rf disk[01]/a
       trial take_away; has 2 'restored 9'
+    )sh"},
+    {.name = "leaver_without_heir_succeeds",
+     .cases = {"full", "failing", "spare", "rank"},
+     .seconds = 15,
+     .script = kHeirs + R"sh(
+      full() { limit $1 $1 20; begin 012 '' 1 9; await_parts 1 1 1; }
+      failing() { full 20; for host in 0 1; do (($1 == 20)) || control within 60 netlab on $host mount -o remount,ro $tmp/own; done; }
+      spare() {
+        limit $(($1 / 2)) $(($1 / 2)) 20
+        begin 2 '' 0 9; await_parts 0 0 1; control await 60 1 ^ready; notify 0
+        SENNIT_PEER_TIMEOUT=100s begin 012 '--start-with 2' 0; control await 60 2 ^ready; control has 1 'with 9'
+      }
+      rank() {
+        limit 20 20 20; SHRINK=1 begin 012 '' 0 9; await_parts 2 2 2
+        for host in 0 1; do (($1 == 20)) || control netlab on $host mount -o remount,size=6m $tmp/own; done
+      }
+      $1 20; leave 2; control is $? 0; end
+      $1 4; leave 2; is $? 1; has 1 'errors.Error.*keep this machine.s disk'
+      must has_parts 2 $([[ $1 == rank ]] && echo 2 || echo 1)
+      end
+    )sh"},
+    // A disk of 7 MB has room for under three versions, and a write needs two.
+    {.name = "bequest_fills_needless_disks", .seconds = 15, .script = kHeirs + R"sh(
+      trial() { limit $1 $2 20; begin 012 '' 1 9; await_parts 1 1 1; must leave 2; end; }
+      trial 13 13; control has_parts 0 2; control has_parts 1 2
+      trial 7 13; must has_parts 0 1; must has_parts 1 2
+      trial 13 7; must has_parts 0 2; must has_parts 1 1
+      trial 7 7; has_parts 0 1 && must has_parts 1 2 || { must has_parts 0 2; must has_parts 1 1; }
+    )sh"},
+    {.name = "bequest_fills_disks_that_stay",
+     .open = "The only copy takes the room for one team's next version",
+     .script = kHeirs + R"sh(
+      trial() {
+        limit $1 $1 $1; begin 012 '' 1 9; await_parts 1 1 1; leave 2; control is $? 0
+        touch again
+        control await 60 2 '^(flushed|cannot flush) again'; rm again; end
+        has 2 '^flushed again'
+      }
+      control trial 13; ((++jobs))
+      trial 7
+    )sh"},
+    // The leaver has 20 s of grace. Whichever heir it asks first, one of the cases stalls that.
+    {.name = "stalled_heir_holds_leaver", .cases = {"0", "1"}, .seconds = 20, .script = kHeirs + R"sh(
+      control cc -shared -fPIC -include unistd.h -o stall.so -x c - <<<'
+        int fsync(int file) { while (!access(FLAG, F_OK)) usleep(20000); return fdatasync(file); }' -DFLAG="\"$tmp/own/stalled\""
+      has_left() { ! netlab on 2 kill -0 $(pid_of 2) 2>/dev/null; }
+      trial() {
+        limit 20 20 20; LD_PRELOAD=$tmp/stall.so begin 012 '' 1 9; await_parts 1 1 1
+        netlab on $1 touch $tmp/own/$2; rm started.*; netlab on 2 kill -USR1 $(pid_of 2)
+        must within 20 has_left; must wait ${launchers[2]}; must has_parts $((1 - $1)) 2
+        end
+      }
+      control trial $1 sound; ((++jobs))
+      trial $1 stalled
+    )sh"},
+    // With this timeout, a question to a machine that has left would outlast the limit.
+    {.name = "flush_asks_departed_lenders", .seconds = 15, .script = kHeirs + R"sh(
+      has_left() { ! netlab on $1 kill -0 $(pid_of $1) 2>/dev/null; }
+      trial() {
+        SENNIT_PEER_TIMEOUT=100s begin 0123 '' 1 "$@"; control await 60 4 ^ready; rm started.*
+        for slot in 3 2 1 0; do
+          netlab on $slot kill -USR1 $(pid_of $slot); must within 40 has_left $slot; must wait ${launchers[slot]}
+        done
+      }
+      control trial 9; ((++jobs))
+      trial; has 4 '^ready with 9'
     )sh"},
     {.name = "job_ignores_signs_of_teams", .script = kOwnDisks + R"sh(
       on_machines 01 '' teams 9 flush

@@ -1,4 +1,7 @@
-"""until_notice.py FOLDER TEAM_SIZE [STEP]: restores, saves that step, and waits for notice."""
+"""until_notice.py FOLDER TEAM_SIZE [STEP]: restores, saves that step, and waits for notice.
+
+While it waits, it saves and flushes once more if the file `again` appears.
+"""
 
 import os
 import sys
@@ -14,6 +17,7 @@ os.write(1, f"pid {slot} {os.getpid()}\n".encode())
 start_together()
 job = sennit.join(survive=True, team_size=int(team_size))
 checkpoint = sennit.Checkpoint(job, folder=folder)
+has_saved_again = False
 while True:
     restored = checkpoint.restore()
     if steps and job.epoch == 0:
@@ -24,6 +28,14 @@ while True:
             time.sleep(0.05)
         os.write(1, b"a spare waits\n")
     while os.path.exists("held") or not job.should_resize(job.size):
+        if os.path.exists("again") and not has_saved_again:
+            has_saved_again = True
+            checkpoint.save(step=0, data=os.urandom(2_500_000))
+            try:
+                checkpoint.flush()
+                os.write(1, b"flushed again\n")
+            except sennit.Error as error:
+                os.write(1, f"cannot flush again: {error}\n".encode())
         time.sleep(0.05)
     job.resize(job.size)
     if (job.recover(0) if os.environ.get("SHRINK") else job.recover()).has_left:
