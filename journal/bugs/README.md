@@ -40,6 +40,9 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_skips_load_of_reopened_stream](survive_skips_load_of_reopened_stream.md) | fixed | A stream that `train` opens before its loop began again after a failure |
 | [survive_drops_optimizers_patched_step](survive_drops_optimizers_patched_step.md) | fixed | Survivors lost an optimizer's `step` that `train` wraps only once |
 | [survive_refuses_copy_with_stateful_hook](survive_refuses_copy_with_stateful_hook.md) | open | A copy of a model is refused if one of its hooks holds a tensor |
+| [survive_resets_tensor_of_copied_hook](survive_resets_tensor_of_copied_hook.md) | open | After a failure, the hook of a model's copy has the first copy's tensor |
+| [survive_refuses_zip_with_plain_data](survive_refuses_zip_with_plain_data.md) | fixed | An array or a count was refused before the loop in a `zip` |
+| [torch_scenarios_time_imports](torch_scenarios_time_imports.md) | fixed | Limits of PyTorch's scenarios measured the imports of torch |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
 | [survive_stops_reducing_after_cast](survive_stops_reducing_after_cast.md) | fixed | After a change of precision and a failure, the ranks trained apart |
 | [survive_without_a_round_takes_folder](survive_without_a_round_takes_folder.md) | fixed | A training job that made no round took the folder over |

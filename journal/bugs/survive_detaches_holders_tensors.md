@@ -6,5 +6,6 @@
 
 **Failed attempt.** The second load left out an object whose `state_dict` was still the commit's. That [lost the place of a stream](survive_skips_load_of_reopened_stream.md), and was undone.
 Moving the new tensors' elements into the old ones was rejected: if the rounds replace a tensor, the old one may be a constant of the program.
+Letting the old tensors share the new ones' memory has that fault too, and would not help a variable that names the object's list, dictionary or array. Leaving the second load out for objects that hold only tensors and plain data would miss what their `load_state_dict` does elsewhere. Neither was built.
 
 **Test.** The scenario of this name is expected to fail.

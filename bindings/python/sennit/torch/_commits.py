@@ -155,7 +155,7 @@ class Commits(Keeper):
         return result
 
     def watch(self, readers: list[Any]) -> Callable[[], Any]:
-        return Reach(readers, [each for inventory in self._inventories.values() for each in inventory.objects()])
+        return Reach(readers, self._objects())
 
     def watch_variables(self, readers: list[Any]) -> Callable[[], bool]:
         return Variables(readers).have_changed
@@ -191,7 +191,7 @@ class Commits(Keeper):
             )
         resumed, self._resumed, self._may_restore = self._resumed, None, False
         self._place.note()
-        require_first_in_zip()
+        require_first_in_zip(self._objects)
         self._wrappers.begin_loop()
         for name, inventory in self._inventories.items():
             inventory.adopt(resumed.get(name) if resumed else None)
@@ -264,6 +264,9 @@ class Commits(Keeper):
         self._own_steps += not self._place.calls
         if self._own_steps > 1:
             raise RuntimeError(f"`train` counts its own steps, so a failure would cost all of them. {USE_STEPS}")
+
+    def _objects(self) -> list[Any]:
+        return [each for inventory in self._inventories.values() for each in inventory.objects()]
 
     def _position(self) -> list[Any]:
         epoch = self._state.root.get("epoch")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import dis
 import gc
 import itertools
@@ -9,8 +10,10 @@ import sys
 import threading
 import traceback
 import types
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
+
+import numpy as np
 
 from ._state import Loop
 
@@ -22,7 +25,10 @@ _ZIPPED = """`{0}` takes a round's data before it asks the state's loop, which c
 Put the loop first, as in `zip(state.steps(count), stream)`"""
 
 _COMBINERS = zip, map, itertools.zip_longest  # Each keeps its iterators in a tuple, and asks them in turn.
-_WITHOUT_EFFECTS = tuple(type(iter(each)) for each in ([], (), range(0)))
+_COLLECTIONS: Any = [], (), range(0), "", "é", b"", {}, {}.values(), {}.items(), set(), collections.deque()
+_PLAIN = {itertools.count, itertools.repeat, type(reversed([])), *(type(iter(each)) for each in _COLLECTIONS)}
+_INDEXING = reversed, type(iter(np.empty(0)))  # These call the `__getitem__` of any class.
+_PASSING_ON = zip, enumerate, itertools.islice, itertools.cycle
 _STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
 
 
@@ -31,7 +37,19 @@ def _frames_of_program() -> list[types.FrameType]:
     return [each for each in frames if each.f_globals.get("__package__") != __package__]
 
 
-def require_first_in_zip() -> None:
+def _is_inert(iterator: Any, committed: list[Any]) -> bool:
+    """Whether asking it can change nothing that a commit holds. That cannot be known if it runs the program's code."""
+    cls, sources = type(iterator), gc.get_referents(iterator)
+    if cls in _PASSING_ON:
+        sources += (part for each in sources[:] if type(each) is tuple for part in each)
+        is_plain = all(_is_inert(each, committed) for each in sources if hasattr(type(each), "__next__"))
+    else:
+        is_plain = cls in _PLAIN or (cls in _INDEXING and all(type(each) in (tuple, np.ndarray) for each in sources))
+    held = (part for each in committed for part in (each, *getattr(each, "__dict__", {}).values()))
+    return is_plain and not any(each is iterator for each in held)
+
+
+def require_first_in_zip(committed: Callable[[], list[Any]]) -> None:
     """Whatever is asked before the loop runs before its commit. Call while the loop is asked for a round."""
     frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
 
@@ -48,7 +66,8 @@ def require_first_in_zip() -> None:
 
     for combiner in (each for each in gc.get_objects() if type(each) in _COMBINERS):
         iterators = next(each for each in gc.get_referents(combiner) if type(each) is tuple)
-        if leads_here(list(itertools.dropwhile(lambda each: type(each) in _WITHOUT_EFFECTS, iterators))[1:]):
+        earlier = (each for at, each in enumerate(iterators) if leads_here(iterators[at + 1 :]))
+        if not all(_is_inert(each, committed()) for each in earlier):
             raise TypeError(_ZIPPED.format(type(combiner).__name__))
 
 

@@ -24,7 +24,8 @@ def train(state):
 sennit.torch.survive(train, sennit.torch.State())
 END
       control logged job 60 -n 2 -- "$python" rank.py 2
-      logged job 15 -n 2 -- "$python" rank.py 1
+      source $project/tests/bindings/torch/paced/paced.sh
+      paced logged job 60 -n 2 -- "$python" rank.py 1
       has + 'Error.*commit'
     )sh"},
 

@@ -41,7 +41,8 @@ static const Scenarios kTable{
      .versions = {kDebian, kLatestTorch},
      .cores = 3,
      .script = R"sh(
-      OMP_NUM_THREADS=1 logged job 30 -n 3 --restart 1 -- $python $here/leaving.py $1
+      source $project/tests/bindings/torch/paced/paced.sh
+      OMP_NUM_THREADS=1 must paced logged job 150 -n 3 --restart 1 -- $python $here/leaving.py $1
       has 3 'rank (0 finished in its second|[12] finished in its first) life'
     )sh"},
     {.name = "survive_killed_by_exiting_rank",
@@ -49,11 +50,13 @@ static const Scenarios kTable{
      .versions = {kDebian, kLatestTorch},
      .cores = 3,
      .script = R"sh(
-      OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py $1
+      source $project/tests/bindings/torch/paced/paced.sh
+      OMP_NUM_THREADS=1 must paced logged job 150 -n 3 --restart 1 -- $python $here/leaving.py $1
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "survive_old_reducer_kills_survivors", .versions = {kDebian, kLatestTorch}, .cores = 3, .script = R"sh(
-      OMP_NUM_THREADS=1 logged job 25 -n 3 --restart 1 -- $python $here/leaving.py kept_loss
+      source $project/tests/bindings/torch/paced/paced.sh
+      OMP_NUM_THREADS=1 must paced logged job 150 -n 3 --restart 1 -- $python $here/leaving.py kept_loss
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
@@ -115,6 +118,12 @@ static const Scenarios kTable{
       control has 1 '^(OK$|TypeError: .* other hooks)'
       has 1 '^OK$'
     )sh"},
+    {.name = "survive_resets_tensor_of_copied_hook",
+     .open = "A round's copy of a model gets the first copy's hook, with that one's tensor",
+     .script = R"sh(
+      COPIES=0 control $python $here/hidden_state.py CopyOfHooksTensor
+      COPIES=1 $python $here/hidden_state.py CopyOfHooksTensor
+    )sh"},
     {.name = "survive_skips_load_of_reopened_stream", .script = "$python $here/hidden_state.py Reopened"},
     {.name = "survive_loses_layout_of_arrays",
      .versions = {kDebian, kLatestTorch},
@@ -126,6 +135,9 @@ static const Scenarios kTable{
     {.name = "survive_zip_skips_wrapped_streams_batch",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py ZippedThroughGenerators"},
+    {.name = "survive_refuses_zip_with_plain_data",
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py ZippedWithPlainData"},
     {.name = "survivor_lacks_parametrization",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py Parametrization"},

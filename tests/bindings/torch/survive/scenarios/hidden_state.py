@@ -10,6 +10,7 @@ import functools
 import gc
 import itertools
 import logging
+import os
 import random
 import sys
 import unittest
@@ -888,6 +889,68 @@ class MovedHooks(Trials):
         self.expect_refused("other hooks", lambda state: loop(state, lambda: renew(state) or noise()))
 
 
+class ZippedWithPlainData(Trials):
+    def test_it_may_come_first(self) -> None:
+        def train(rates_from: Callable[[int], Any], state: State) -> None:
+            for rate, _ in zip(rates_from(state.step), state.steps(STEPS)):
+                step(state, noise() * torch.as_tensor(rate).sum().item())
+
+        rates = [0.1 * each for each in range(STEPS + 1)]
+        for rates_from in (
+            lambda first: np.array(rates)[first:],
+            lambda first: torch.tensor(rates)[first:],
+            lambda first: dict.fromkeys(rates[first:]),
+            lambda first: dict(enumerate(rates[first:], first)).items(),
+            lambda first: reversed(tuple(rates[: STEPS + 1 - first])),
+            lambda first: enumerate(rates[first:], first),
+            lambda first: zip(itertools.count(first), itertools.repeat(1)),
+            lambda first: itertools.islice(itertools.cycle([1, 2, 3]), first, None),
+        ):
+            self.expect_exact(functools.partial(train, rates_from))
+
+    def test_the_programs_code_may_not(self) -> None:
+        class Noisy:
+            def __getitem__(self, _: int) -> torch.Tensor:
+                return noise()
+
+        def train(source: Code, state: State) -> None:
+            for _ in zip(itertools.count(), source(state), state.steps(STEPS)):
+                step(state)
+
+        def prepare(state: State) -> None:
+            state.stream = Stream()
+
+        for source in (
+            lambda _: Noisy(),
+            lambda _: iter(random.random, None),
+            lambda state: enumerate(state.stream),
+            lambda state: itertools.chain([0], state.stream),
+            lambda state: itertools.cycle(zip([0] * STEPS, itertools.islice(state.stream, STEPS))),
+        ):
+            self.expect_refused("Put the loop first", functools.partial(train, source), prepare)
+
+    def test_an_iterator_of_the_state_may_not(self) -> None:
+        class Counter:
+            def __init__(self) -> None:
+                self.numbers = itertools.count()
+
+            def state_dict(self) -> dict[str, int]:
+                return {"next": next(copy.copy(self.numbers))}
+
+            def load_state_dict(self, saved: dict[str, int]) -> None:
+                self.numbers = itertools.count(saved["next"])
+
+        def train(source: Code, state: State) -> None:
+            for _ in zip(source(state), state.steps(STEPS)):
+                step(state)
+
+        def prepare(state: State) -> None:
+            state.pickled, state.rates, state.counter = True, iter([1] * STEPS), Counter()
+
+        for source in lambda state: state.rates, lambda state: enumerate(state.counter.numbers):
+            self.expect_refused("Put the loop first", functools.partial(train, source), prepare)
+
+
 class RemovedHook(Trials):
     def test_the_next_keeps_its_own_variables(self) -> None:
         def counting() -> Any:
@@ -1037,6 +1100,28 @@ class CopyWithStatefulHook(Trials):
             loop(state, lambda: keep(state) or noise())
 
         self.expect_exact(train, keep)
+
+
+class CopyOfHooksTensor(Trials):
+    def test_it_is_restored(self) -> None:
+        class Damper:
+            def __init__(self) -> None:
+                self.calls = torch.zeros(())
+
+            def __call__(self, *arguments: Any) -> Any:
+                return arguments[-1] / self.calls.add_(1).item()
+
+        def prepare(state: State) -> None:
+            state.model[0].register_forward_hook(Damper())
+            state.teacher = copy.deepcopy(state.model)
+
+        def train(copies: bool, state: State) -> None:
+            for number in state.steps(STEPS):
+                if copies and number == 1:
+                    state.teacher = copy.deepcopy(state.model)
+                step(state, noise() + state.teacher(noise()).detach())
+
+        self.expect_exact(functools.partial(train, os.environ["COPIES"] == "1"), prepare)
 
 
 class Zipped(Trials):

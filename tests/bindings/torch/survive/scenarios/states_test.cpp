@@ -109,7 +109,8 @@ const Scenarios kTable{
     )sh"},
     {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 3, .script = R"sh(
       source $here/compare.sh
-      job_seconds=25
+      source $project/tests/bindings/torch/paced/paced.sh
+      guard=paced
       control compare tensor_rate float+{steps,epochs}" 1"
       compare tensor_rate tensor+{steps,epochs}" 1"
     )sh"},
@@ -121,8 +122,9 @@ const Scenarios kTable{
     )sh"},
     {.name = "survive_mixes_up_unordered_parameters", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       export OMP_NUM_THREADS=1
+      source $project/tests/bindings/torch/paced/paced.sh
       layers() {
-        logged job 40 -n 3 -- bash -c 'PYTHONHASHSEED=$((RANK + 1)) exec "$@"' - $python $here/unordered_parameters.py $1
+        paced logged job 150 -n 3 -- bash -c 'PYTHONHASHSEED=$((RANK + 1)) exec "$@"' - $python $here/unordered_parameters.py $1
         has 3 '^layers'
         grep '^layers' $log | sort -u >$1
       }
@@ -293,12 +295,13 @@ const Scenarios kTable{
     // Four ranks are on two machines, and a third has two spares.
     {.name = "survive_spare_changes_bits", .seconds = 30, .cores = 2, .script = R"sh(
       export OMP_NUM_THREADS=1
+      source $project/tests/bindings/torch/paced/paced.sh
       lab 3
       # weights NAME PORT HOSTS OPTIONS [VICTIM]
       weights() {
         mkdir $1
         for ((host = 0; host < $3; host++)); do
-          netlab on $host timeout 40 $sennit run --name $1 -n $((2 * $3)) --nodes $3 --node-rank $host --root h0:$2 $4 \
+          netlab on $host timeout 150 $sennit run --name $1 -n $((2 * $3)) --nodes $3 --node-rank $host --root h0:$2 $4 \
             $( ((host == 0 && $3 == 3)) && echo --begin) -- $python $here/spared.py plain $tmp/$1 ${5:-} &
         done >$log 2>&1
         wait
@@ -306,10 +309,10 @@ const Scenarios kTable{
         is "$(ls $1 | wc -l)" $(($# - 4))
         grep '^weights' $log | sort >$1.weights
       }
-      control weights calm 7000 3 "--start-with 4"
-      control weights restarted 7001 2 "--restart 1" 3
+      control paced weights calm 7000 3 "--start-with 4"
+      control paced weights restarted 7001 2 "--restart 1" 3
       control diff calm.weights restarted.weights
-      weights spare 7002 3 "--start-with 4 --keep-going" 3
+      paced weights spare 7002 3 "--start-with 4 --keep-going" 3
       must diff calm.weights spare.weights
     )sh"},
     // Fields 2 and 4 of a line are the ids of a rank and of its worker.
