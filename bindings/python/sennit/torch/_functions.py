@@ -1,4 +1,4 @@
-"""No commit holds a function. So a loop must leave those of its models and schedulers as it has found them."""
+"""No commit holds a function. So a loop must leave those of the state as it has found them."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 
-from ._kinds import SCHEDULER, Fingerprint, Refusal
+from ._kinds import SCHEDULER, Fingerprint, Refusal, is_replacement
 from ._moved_hooks import hooks_of
 
 _CHANGED = """the {} at `{}` cannot be committed: a round of the loop has given it other {}, which a failure would \
@@ -35,19 +35,14 @@ class Functions:
 
 
 def _functions_of(owner: Any) -> dict[Any, Any]:
-    """A scheduler's rules, or what stands in for a module's methods."""
+    """A scheduler's rules, or what stands in for the methods of a module or an optimizer."""
     if isinstance(owner, SCHEDULER):
         lists = ((name, held if type(held) is list else [held]) for name, held in vars(owner).items())
         classes = functools.partial, types.MethodType
         return {(name, at): each for name, held in lists for at, each in enumerate(held) if isinstance(each, classes)}
-    if not isinstance(owner, torch.nn.Module):
+    if torch.is_tensor(owner):
         return {}
-    return {
-        name: each
-        for name, each in vars(owner).items()
-        if callable(each) and callable(method := getattr(type(owner), name, None))
-        if getattr(each, "__func__", None) is not method
-    }
+    return {name: each for name, each in vars(owner).items() if is_replacement(owner, name, each)}
 
 
 def _are_alike(some: dict[Any, Any], others: dict[Any, Any]) -> bool:

@@ -130,6 +130,8 @@ class Hooks:
             (each, kinds.methods_of(each)) for each in owners if kinds.kind_of(each) is kinds.ATTRIBUTES
         ]
         self._new_methods: list[str] = []  # The paths of the methods that this call has set before its loop.
+        # By the paths of all calls: owner, name and method as a loop last began, or None if none has begun with it.
+        self._last_methods: dict[str, tuple[Any, str, Any] | None] = {}
         for owner, table in self._tables():
             for number, hook in table.items():
                 if callable(hook):
@@ -172,20 +174,20 @@ class Hooks:
         return self._is_anothers or self._is_resized
 
     def begin_loop(self, registered: Any) -> None:
-        """Removes the hooks that the commit says were removed."""
+        """Removes the hooks that the commit says were removed, and gives back methods that were set only once."""
         self._awaited, self._before_loop = {}, len(self._entries)
         self._lasting = set(filter(_is_registered, self._handles))
-        self._new_methods = [
-            f"{self._state.path_of(owner)}.{name}"
-            for owner, first in self._first_methods
-            for name, each in kinds.methods_of(owner).items()
-            if each is not first.get(name) and getattr(type(owner), name, None) and not kinds.is_scheduled(each)
-        ]
+        self._new_methods = list(methods := self._replaced_methods())
+        self._last_methods |= methods
         entries = self._named_entries()
         present = {*entries, *self._new_methods}
-        for name, (is_registered, is_trains) in (_values.loads(registered) if registered else {}).items():
+        expected = _values.loads(registered) if registered else dict.fromkeys(self._last_methods, (True, True))
+        for name, (is_registered, is_trains) in expected.items():
             if name in entries and not is_registered:
                 entries[name].table.pop(entries[name].number, None)
+            elif name not in present and (last := self._last_methods.get(name)):
+                setattr(*last)
+                self._new_methods.append(name)
             elif name not in present and is_registered and is_trains and not self.may_differ():
                 raise RuntimeError(_MISSING.format(name))
 
@@ -214,6 +216,7 @@ class Hooks:
         for table, first in self._first_tables:
             table.clear()
             table.update(first)
+        self._last_methods = dict.fromkeys(self._replaced_methods()) | self._last_methods
         for owner, methods in self._first_methods:
             for name in kinds.methods_of(owner):
                 del vars(owner)[name]
@@ -224,6 +227,14 @@ class Hooks:
                 setattr(cls, name, members[name])
         del self._entries[self._before_train :]
         self._before_loop, self._lasting, self._new_methods = None, set(), []
+
+    def _replaced_methods(self) -> dict[str, tuple[Any, str, Any]]:
+        return {
+            f"{self._state.path_of(owner)}.{name}": (owner, name, each)
+            for owner, first in self._first_methods
+            for name, each in kinds.methods_of(owner).items()
+            if each is not first.get(name) and kinds.is_replacement(owner, name, each)
+        }
 
     def _enter(self, owner: Any, hook: Any, table: dict[int, Any], number: int) -> None:
         if not is_of_a_framework(hook):

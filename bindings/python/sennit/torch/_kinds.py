@@ -607,6 +607,16 @@ def is_scheduled(step: Any) -> bool:
     return hasattr(step, "_wrapped_by_lr_sched") or hasattr(step, "_with_counter")
 
 
+def is_replacement(owner: Any, name: str, held: Any) -> bool:
+    """Whether that attribute makes a method of the owner's class do something else. A scheduler's wrapper only counts
+    the calls. It is known by its globals, since `functools.wraps` passes its name and its marks on."""
+    if not (callable(held) and callable(method := getattr(type(owner), name, None))):
+        return False
+    is_schedulers = getattr(held, "__globals__", None) is vars(torch.optim.lr_scheduler)
+    is_itself = getattr(held, "__func__", None) is method and held.__self__ is owner
+    return not (is_schedulers or is_itself)
+
+
 def methods_of(owner: Any) -> dict[str, Any]:
     """The attributes that stand in for methods of its class. No commit holds them."""
     return {

@@ -771,6 +771,60 @@ def falling(number: int, total: int) -> float:
     return 1 - number / total
 
 
+def add_schedule(state: State) -> None:
+    state.schedule = torch.optim.lr_scheduler.StepLR(state.optimizer, 1)
+
+
+def clip_in_step(state: State) -> None:
+    @functools.wraps(inner := state.optimizer.step)
+    def clipped() -> None:
+        nn.utils.clip_grad_norm_(state.model.parameters(), 0.1)
+        inner()
+
+    state.optimizer.step = clipped
+
+
+class WrappedStep(Trials):
+    def test_once_in_each_process_or_in_each_call(self) -> None:
+        patched: list[State] = []
+
+        def train(is_once: bool, state: State) -> None:
+            if not (is_once and state in patched):
+                patched.append(state)
+                clip_in_step(state)
+            loop(state)
+
+        for is_once, prepare in itertools.product((True, False), (id, add_schedule)):
+            self.expect_exact(functools.partial(train, is_once), prepare)
+
+    def test_once_and_then_a_failure_before_the_loop(self) -> None:
+        def train(state: State) -> None:
+            if next(failures):
+                clip_in_step(state)
+                raise Failure
+            loop(state)
+
+        self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (0,))
+
+    def test_in_a_round(self) -> None:
+        def train(change: Code, state: State) -> None:
+            loop(state, lambda: (state.step == 1 and change(state)) or noise())
+
+        def wrap_for_a_while(state: State) -> None:
+            first = state.optimizer.step
+            clip_in_step(state)
+            state.optimizer.step = first
+
+        def renew(state: State) -> None:
+            state.optimizer = torch.optim.SGD(state.model.parameters(), 0.1)
+            add_schedule(state)
+
+        for prepare in id, add_schedule:
+            self.expect_refused("other functions", functools.partial(train, clip_in_step), prepare)
+            self.expect_exact(functools.partial(train, wrap_for_a_while), prepare)
+        self.expect_exact(functools.partial(train, renew), add_schedule)
+
+
 class NewFunctions(Trials):
     def expect(self, change: Callable[[int, State], None], reason: str) -> None:
         """The change is made with a 10 before `survive`, and again in a round."""
@@ -799,17 +853,18 @@ class NewFunctions(Trials):
                 state.model[1].forward = torch.tanh
             loop(state)
 
-        for is_replaced in False, True:
-            self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), is_replaced)
+        self.assertEqual(outcome(train, id, (2,)), outcome(train, id))
+        self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), True)
 
     def test_a_step_that_only_the_first_call_wraps(self) -> None:
         def train(state: State) -> None:
             if state.step == 0:
-                state.optimizer.step = functools.partial(state.optimizer.step)
+                clip_in_step(state)
             loop(state)
 
-        for is_replaced in False, True:
-            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (2,), is_replaced)
+        for prepare in id, add_schedule:
+            self.assertEqual(outcome(train, prepare, (2,)), outcome(train, prepare))
+            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, prepare, (2,), True)
 
     def test_a_new_layers_hook(self) -> None:
         def change(divisor: int, state: State) -> None:
