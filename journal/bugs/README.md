@@ -42,6 +42,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_refuses_copy_with_stateful_hook](survive_refuses_copy_with_stateful_hook.md) | open | A copy of a model is refused if one of its hooks holds a tensor |
 | [survive_resets_tensor_of_copied_hook](survive_resets_tensor_of_copied_hook.md) | open | After a failure, the hook of a model's copy has the first copy's tensor |
 | [survive_refuses_zip_with_plain_data](survive_refuses_zip_with_plain_data.md) | fixed | An array or a count was refused before the loop in a `zip` |
+| [upgraded_folder_is_refused_after_new_layer](upgraded_folder_is_refused_after_new_layer.md) | fixed | After an upgrade, a folder with a replaced layer was refused |
+| [old_folder_detaches_what_train_sets](old_folder_detaches_what_train_sets.md) | open | After an upgrade, what `train` had added to the state was detached from its variables |
 | [survive_drops_wrapped_step_under_scheduler](survive_drops_wrapped_step_under_scheduler.md) | fixed | Survivors lost an optimizer's wrapped `step` if it had a scheduler |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |
 | [torch_scenarios_time_imports](torch_scenarios_time_imports.md) | fixed | Limits of PyTorch's scenarios measured the imports of torch |

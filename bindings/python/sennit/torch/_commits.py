@@ -293,7 +293,7 @@ class Commits(Keeper):
             share()
         added = {name: self._state.root[name] for name in names}
         if "names" in restored and beginning:
-            self._state.require_named_in(beginning["state"], list(added.values()))
+            self._state.require_found_in(beginning, list(added.values()), beginning.part < 0)
         return added
 
     def _flush(self, checkpoint: Checkpoint) -> bool:

@@ -105,12 +105,16 @@ class Inventory:
             if path and (named is None or path in named):
                 self._adopted[path] = each.value
 
-    def require_named_in(self, packed: Any, but_for: list[Any]) -> None:
-        """Refuses modules and parameters that an earlier job's first state lacked, since its commit would drop them."""
-        named, spared = set(_values.loads(_values.loads(packed)[0])), self._walk(None, but_for)
-        spared_ids = {id(each.value) for each in spared}
-        for path, each in self.originals(torch.nn.Module, torch.nn.Parameter).items():
-            if path not in named and id(each) not in spared_ids:
+    def require_found_in(self, beginning: Mapping[str, Any], but_for: list[Any], is_anothers: bool) -> None:
+        """Refuses modules and parameters that an earlier job's first state lacked, since its commit would drop them.
+        It may load that state. One that came from an older commit has parameters that it does not name."""
+        named = set(_values.loads(_values.loads(beginning["state"])[0]))
+        spared = {id(each.value) for each in self._walk(None, but_for)}
+        trained = self.originals(torch.nn.Module, torch.nn.Parameter)
+        if unnamed := [path for path, each in trained.items() if path not in named and id(each) not in spared]:
+            self.unpack(beginning["state"], beginning, is_anothers)
+            found = self.by_path()
+            for path in (each for each in unnamed if type(found.get(each)) is not type(trained[each])):
                 raise TypeError(
                     f"the job that wrote the folder had no `{path}`: make it an attribute of `State` itself, or begin "
                     "in another folder"

@@ -180,6 +180,7 @@ def programs_of(loop: str) -> Any:
 
 hidden = [random.random]
 failing: list[int] = []  # The steps that have yet to fail.
+first_state()  # The first optimizer imports much of torch.
 gc.freeze()  # Each of these thousands of loops looks through all other objects.
 warnings.simplefilter("ignore")
 torch.set_num_threads(1)

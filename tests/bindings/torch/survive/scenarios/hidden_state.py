@@ -1258,6 +1258,7 @@ class Pruning(Trials):
         self.expect_refused("other hooks", functools.partial(train, "bias"), prepare)
 
 
+torch.optim.SGD([torch.zeros(())], 1)  # The first optimizer imports much of torch.
 gc.freeze()  # Each of these hundreds of loops looks through all other objects.
 with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
     unittest.main()

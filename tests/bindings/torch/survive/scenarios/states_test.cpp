@@ -260,6 +260,33 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid older
       resume older
     )sh"},
+    {.name = "upgraded_folder_is_refused_after_new_layer", .seconds = 20, .cores = 2, .script = R"sh(
+      for name in calm killed later; do cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/best $name; done
+      weights() {
+        OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart $(($# - 2)) -- $python $here/upgraded_parts.py best "$@"
+        has $(($# - 2)) 'restarting it'
+        has 2 "^weights .* at step $2,"
+        grep '^weights' $log >$1.weights
+      }
+      control weights calm 16
+      control weights later 10
+      each weights "later 16" "killed 16 12"
+      must diff calm.weights later.weights
+      must diff calm.weights killed.weights
+    )sh"},
+    {.name = "old_folder_detaches_what_train_sets",
+     .seconds = 15,
+     .cores = 2,
+     .open = "An older commit does not name what `train` has added, so the loop makes that anew",
+     .script = R"sh(
+      train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded_parts.py mask "$@"; }
+      resume() { train $1 16; control has 2 '^weights'; has 2 'with 16 losses'; grep '^weights' $log >$1.weights; }
+      train own 7
+      control resume own
+      control cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/mask older
+      resume older
+      must diff own.weights older.weights
+    )sh"},
     {.name = "survive_scales_rate_in_each_job",
      .versions = {kDebian, kLatestTorch},
      .seconds = 20,
