@@ -6,6 +6,6 @@
 
 **Fix.** The scenarios whose limits were nearest to their usual times use `paced`. It fails a job in which no rank commits or exits for 10 s, unless one is importing. The old limits had let a stall of 12 s or more pass on idle cores. The limit on the whole job now only ends one that hangs.
 
-**Test.** With a pause of 11 s put into a round, `paced` fails the job, which the limit of 25 s had let pass.
+**Test.** With a pause of 11 s put into a round, `paced` fails the job.
 
 `a_change_at_any_place_of_a_loop_is_exact` took up to 470 s of its 600 s on PyTorch 2.13. Each of its loops looks through all objects that are not frozen, and the first optimizer imported much of torch after the freezing. It is now made before.

@@ -350,7 +350,7 @@ const Scenarios kTable{
      .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
-        must await 30 2 '^rank .* worker'
+        must await 100 2 '^rank .* worker'
         kill -$1 $! $(grep '^rank .* worker' $log | cut -d ' ' -f $2)
         must wait $!
       }
