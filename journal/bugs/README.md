@@ -882,6 +882,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
 | [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | open |
 | [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) | open |
+| [repeated_recover_reports_nobody](repeated_recover_reports_nobody.md) | fixed |
 | [contact_points_take_other_jobs_root](contact_points_take_other_jobs_root.md) | fixed |
 | [refresh_fails_for_ever_after_ports_move](refresh_fails_for_ever_after_ports_move.md) | fixed |
 | [refresh_writes_off_newest_life](refresh_writes_off_newest_life.md) | fixed |

@@ -2,11 +2,10 @@
 
 **Found by** an independent test, made by a model, that failed each allocation in turn. Later collectives kept failing, or two groups drew the same context.
 
-**Cause.** The lost report was seen in a sweep. The rest is by reading.
+**Cause.** These were found by reading, as was the cause of [a lost report](repeated_recover_reports_nobody.md), which is fixed.
 
-- `recover_through_server` notes the restarts only after `catch_up` has entered their epoch, and clears them before it has copied them into its result. So a repeated call can report no lost rank.
 - If the collectives lack the memory to spread a failure, they close their endpoint for good. `recover` does not notice, and succeeds each time.
 - `Runtime::make_group` and `catch_up` allocate after the engine has added a group, so the repeated call finds its context taken.
-- A repeated `catch_up` takes the new life for the listed one, and `revoke_through_groups` forgets the restarts that it has yet to tell.
+- A `revoke_through_groups` that throws forgets the restarts that it has yet to tell.
 
 **State.** It is open. The scenario of this name is an expected failure.

@@ -158,7 +158,7 @@ struct Job::State : JobState {
   std::optional<std::string> catch_up_as_ready(const OnWait& on_wait);
   void abort_world(Group& old_world, Rank restarted) const;
   /// Enters the server's latest epoch, and returns the ranks that have restarted since ours. With `ready`, it also
-  /// says that this rank is in `recover`.
+  /// says that this rank is in `recover`, and keeps those ranks for its report.
   std::vector<int> catch_up(const OnWait& on_wait, bool ready = false);
   Recovery recover_through_server(const RecoveryOptions& options);
   std::vector<int> recover_if_no_restart_is_due(bool only_refreshes, const OnWait& on_wait);
@@ -678,7 +678,7 @@ std::optional<std::string> Job::State::catch_up_as_ready(const OnWait& on_wait) 
     in_on_wait = false;
   };
   try {
-    for (const int restarted : catch_up(watched, true)) unreported_restarts.insert(restarted);
+    catch_up(watched, true);
     return "";
   } catch (const Error& error) {
     const Errc code = error.code();
@@ -734,8 +734,9 @@ Recovery Job::State::recover_through_server(const RecoveryOptions& options) {
   domain.fail_remote_counters({});
   listen_for_revocation();
   const std::vector restarted(unreported_restarts.begin(), unreported_restarts.end());
-  unreported_restarts.clear();
-  return {.lost = restarted, .replacements = restarted};
+  Recovery recovery{.lost = restarted, .replacements = restarted};
+  unreported_restarts.clear();  // Only now, since a call that throws is repeated.
+  return recovery;
 }
 
 std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
@@ -762,11 +763,13 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   std::set<Address> old_members;
   for (const Member& member : news.members) {
     RankAddress& listed = address_table.rank_addresses.at(member.rank);
+    ranks.push_back(static_cast<int>(member.rank));
+    if (ready) unreported_restarts.insert(ranks.back());
+    if (listed.incarnation == member.rank_address.incarnation) continue;  // A call that threw has come this far.
     untold_restarts.insert(member.rank_address.incarnation);
     untold_restarts.erase(listed.incarnation);
     old_members.insert(listed.control());
     listed = member.rank_address;
-    ranks.push_back(static_cast<int>(member.rank));
   }
   if (news.epoch == restarts) return ranks;
   list_guests();

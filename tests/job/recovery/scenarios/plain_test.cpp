@@ -2,10 +2,12 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "recover_spins_after_lack_of_memory",
-     .seconds = 40,
-     .open = "a report is lost, or the job never goes on",
-     .script = R"sh(
+    {.name = "repeated_recover_reports_nobody", .seconds = 3, .script = R"sh(
+      must logged job 120 -n 3 --restart 99 -- starved_recovery late
+      has 0 WRONG
+    )sh"},
+
+    {.name = "recover_spins_after_lack_of_memory", .seconds = 40, .open = "the job never goes on", .script = R"sh(
       trial() { SENNIT_LOG=off logged job $2 -n 3 --restart 999 -- starved_recovery $1 && has 0 WRONG; }
       control trial fed 100
       must trial starved $((SECONDS * 5 + 60))

@@ -1,17 +1,23 @@
-// starved_recovery fed|starved. A job without `survive` loses its last rank in each of 200 rounds. With `starved`, the
-// N-th allocation of rank 1's `recover` fails in round N, and it calls again.
+// starved_recovery fed|starved|late. A job without `survive` loses its last rank in each of 200 rounds. With `starved`,
+// the N-th allocation of rank 1's `recover` fails in round N, and it calls again. `late` has 40 rounds, and counts only
+// the allocations that come once the job has its new endpoint.
+#include "fabric/objects/access.hpp"
 #include "scenario/parts.hpp"
 
 using namespace scenario;
 
 static thread_local long allocations_left = 0;
+static bool is_late = false;
+static thread_local std::function<bool()> counts;
 
 void* operator new(std::size_t size) {
-  void* memory = allocations_left != 0 && --allocations_left == 0 ? nullptr : std::malloc(size);
+  void* memory = allocations_left != 0 && counts() && --allocations_left == 0 ? nullptr : std::malloc(size);
   return memory != nullptr ? memory : throw std::bad_alloc();
 }
 
 static Recovery recover(Job& job, long allocations) {
+  const auto& endpoint = fabric::Access::state(job.endpoint());
+  counts = [&endpoint, old = endpoint.get()] { return !is_late || endpoint.get() != old; };
   allocations_left = allocations;
   for (int tries = 0;; ++tries) {
     try {
@@ -29,7 +35,8 @@ static Recovery recover(Job& job, long allocations) {
 
 int main(int, char** arguments) try {
   setlinebuf(stdout);
-  const bool is_starved = arguments[1] == std::string("starved");
+  const bool is_starved = arguments[1] != std::string("fed");
+  is_late = arguments[1] == std::string("late");
   Job job = Job::join();
   Checkpoint checkpoint(job);
   int round = 0, errors = 0;
@@ -43,7 +50,7 @@ int main(int, char** arguments) try {
       if (std::exchange(expects_news, false) && (lost != 1 || fresh != 1 || round != saved))
         printf("WRONG: in round %d, rank %d was told of %zu lost and %zu new\n", saved, job.rank(), lost, fresh);
       lost = fresh = errors = 0;
-      if (round == 200) return job.world().barrier(), 0;
+      if (round == (is_late ? 40 : 200)) return job.world().barrier(), 0;
       ++round;
       checkpoint.save(state);
       is_armed = expects_news = true;
