@@ -366,3 +366,13 @@ The tests are about lost messages and a crash, and nothing promises a rate. So e
 The status of the job now counts too. The messages, threads, recoveries and verdicts are the same. `python_collector_deadlocks_loop` already had such a guard, of 12 s, and had twice run out of its total of 45 s. That guard now covers its exit too, and the total is gone.
 
 **What is weaker.** A product that is uniformly slower now passes these three, up to the ten minutes of every scenario.
+
+## What a review of these changes put back
+
+A model that had not written them planted stalls, crashes and lost messages, and compared the ports with their checks.
+
+- `python_collector_deadlocks_loop` let a stall in a destructor of C++ last for ten minutes, since the interpreter has cancelled faulthandler's timer by then. An alarm now covers its exit.
+- In the scenarios of bottlenecks, an end whose partner never started waited silently at their pipe, which counted as "nothing failed". All must now have begun.
+- `team_on_notice_takes_its_disk` has leaving teams of one rank, and writes every save. `machine_on_notice_takes_its_teams_disk` has the find's set-up: two ranks on each machine, and a last save that is not yet on disk.
+- `survive_without_a_round_takes_folder` had lost its look by a job of the trainer's own size.
+- `survive_detaches_changed_holders_tensors` went when a fix was undone. Without it, that same partial fix would pass.

@@ -8,4 +8,4 @@
 Moving the new tensors' elements into the old ones was rejected: if the rounds replace a tensor, the old one may be a constant of the program.
 Letting the old tensors share the new ones' memory has that fault too, and would not help a variable that names the object's list, dictionary or array. Leaving the second load out for objects that hold only tensors and plain data would miss what their `load_state_dict` does elsewhere. Neither was built.
 
-**Test.** The scenario of this name is expected to fail.
+**Tests.** The scenario of this name is expected to fail. So is `survive_detaches_changed_holders_tensors`, which the failed attempt did not mend.

@@ -12,6 +12,7 @@ SENNIT_PROGRAM(swapper) {
   const Peer peer = node.peers.insert(Address::parse(argv[1]).value());
   std::vector<char> sent(std::stoul(argv[2])), received(sent.size());
   close(open(argv[3], std::stoi(argv[4]) == 0 ? O_RDONLY : O_WRONLY));
+  puts("began");
   const auto swap = [&] {
     Request both[] = {node.endpoint.async_send(peer, 1, sent), node.endpoint.async_receive(peer, 1, received)};
     return wait_all(both).status.ok();

@@ -6,6 +6,7 @@ static const std::string kPairs = R"sh(
   two_hosts() { export NETLAB=$1; lab 2 wire; }
   # pairs COUNT BYTES
   pairs() {
+    swappers=$((2 * $1))
     for port in $(seq 7001 $((7000 + $1))); do
       mkfifo $NETLAB.$port
       for host in 0 1; do
@@ -15,7 +16,7 @@ static const std::string kPairs = R"sh(
   }
   # shape RATE QUEUE
   shape() { for port in p0 p1; do control tc -n $NETLAB-switch qdisc add dev $port root tbf rate $1 burst 16kb limit $2; done; }
-  nothing_fails_for() { await $1 1 ^failed; has 0 ^failed; }
+  nothing_fails_for() { await $1 1 ^failed; has 0 ^failed; control has $swappers ^began; }
 )sh";
 
 static const sennit::test::Scenarios kTable{

@@ -4,6 +4,7 @@ settings."""
 import asyncio
 import faulthandler
 import random
+import signal
 import sys
 import time
 
@@ -36,6 +37,7 @@ async def main():
         await arrival
         while claimed := await ours.peek(theirs.address, NEWS, claim=True):
             await ours.discard(claimed)
+    signal.alarm(12)  # The interpreter cancels faulthandler's timer before it runs the destructors of C++.
     print("finished")
 
 

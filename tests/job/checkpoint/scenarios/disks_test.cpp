@@ -515,6 +515,18 @@ static const sennit::test::Scenarios kTable{
       is $(ls -d disk0/a/team-?/checkpoint/version-*-1 | wc -l) 3
       on_machines 3210 '' teams; has 4 'restored 9'
     )sh"},
+    // As it was found: each machine has two ranks, and the last save is not yet on disk. Teams of 3 are the control.
+    {.name = "machine_on_notice_takes_its_teams_disk", .seconds = 20, .script = kNotice + R"sh(
+      trial() {
+        rm -rf disk?/a
+        DISK_EVERY=1000 SHRINK=1 begin 001122 '' $1 9; control await 60 6 ^ready
+        take_away 4 5; notify 0 1 2 3
+        begin 001122 '' $1; await 60 6 '^ready|errors\.'; $2 has 6 '^ready with 9'
+        for slot in {0..5}; do netlab on ${order:slot:1} kill -KILL $(pid_of $slot); done; wait; rm started.*
+      }
+      trial 3 control
+      trial 2
+    )sh"},
     {.name = "notice_in_recover_takes_disks_copies", .seconds = 30, .script = kNotice + R"sh(
       SHRINK=1 begin 0123 '' 0 8; control await 60 4 ^ready
       for slot in 3 1 2; do take_away $slot; done; notify 0

@@ -16,7 +16,7 @@ slot = os.environ["SENNIT_JOB_RANK"]
 os.write(1, f"pid {slot} {os.getpid()}\n".encode())
 start_together()
 job = sennit.join(survive=True, team_size=int(team_size))
-checkpoint = sennit.Checkpoint(job, folder=folder)
+checkpoint = sennit.Checkpoint(job, folder=folder, disk_every=int(os.environ.get("DISK_EVERY", 1)))
 has_saved_again = False
 while True:
     restored = checkpoint.restore()

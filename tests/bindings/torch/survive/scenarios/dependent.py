@@ -237,6 +237,8 @@ class Average:
 def averaging() -> None:
     def train(state: State) -> float:
         ddp, named = DistributedDataParallel(model), list(state.average.shadow)
+        if has("changed"):
+            named[0].zero_()
         for _ in state.steps(30):
             strike(state)
             learn(ddp, torch.randn(6, 8))

@@ -33,6 +33,9 @@ const Scenarios kTable{
           {"tuning+before_loop", "tuning+in_round", "tuning+first_call"}),
     still_open("The loop loads the object again, which replaces its tensors",
                exact("survive_detaches_holders_tensors", "averaging", {"averaging+named"}, {kDebian})),
+    still_open(
+        "The loop must load an object that `train` has changed, which replaces its tensors",
+        exact("survive_detaches_changed_holders_tensors", "averaging+changed", {"averaging+changed+named"}, {kDebian})),
     still_open("A later call's list lies at another place than the commit's",
                exact("survive_detaches_list_added_before_loop", "appending", {"appending+named"}, {kDebian})),
     still_open("A later call leaves out a draw, and so splits the data otherwise",

@@ -180,7 +180,7 @@ const Scenarios kTable{
     )sh"},
     // A job of one rank looks at the model while one of two waits in step 5, and again when that has ended.
     {.name = "survive_without_a_round_takes_folder", .seconds = 15, .cores = 2, .script = R"sh(
-      look() { must logged job 150 -n 1 -- $python $here/anchored.py $1 0; has 1 "^begins at step $2"; }
+      look() { must logged job 150 -n ${3:-1} -- $python $here/anchored.py $1 0; has ${3:-1} "^begins at step $2"; }
       has_version() { compgen -G "$1/checkpoint-sennit.torch/version-[67].*.durable" >/dev/null; }
       trial() {
         PAUSE_UNTIL=$1.go job 300 -n 2 -- $python $here/anchored.py $1 10 >$1.log 2>&1 &
@@ -195,6 +195,8 @@ const Scenarios kTable{
       }
       control trial alone true
       trial watched look
+      look watched 10 2
+      must diff -r watched.before watched
     )sh"},
     // Two machines have their own disks, which are replaced in turn between jobs.
     {.name = "training_folder_decays_on_own_disks", .seconds = 15, .cores = 2, .script = R"sh(
