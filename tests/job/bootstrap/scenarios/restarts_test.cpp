@@ -120,13 +120,15 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "run_hangs_when_rank_needs_terminal", .seconds = 5, .script = R"sh(
-      in_terminal() { SHELL=/bin/bash logged timeout 15 env --default-signal=TTIN,TTOU script -qec "$1" /dev/null <<<word; }
+      in_terminal() { SHELL=/bin/bash logged timeout 15 env --default-signal=TTIN,TTOU script -qec "$1" /dev/null; }
+      exec </dev/null
       control in_terminal 'sennit run -n 2 echo hello'
-      control in_terminal 'stty tostop; /bin/echo hello; head -n 1 /dev/tty'
+      control in_terminal 'stty tostop; /bin/echo hello; head -n 1 /dev/tty' <<<word
       must in_terminal 'stty tostop; sennit run -n 2 echo hello'; has 2 hello
-      # Of many ranks, the first reads while later ones are being started.
-      for ranks in 1 $(yes 16 | head -n 30); do
-        in_terminal "sennit run -n $ranks head -n 1 /dev/tty; exit"; is $? 149; has 1 'needs the terminal'
+      # Of many ranks, the first reads while later ones are being started. A long PATH draws each start out.
+      long=$(printf '/none/%s:' {1..2000})$PATH
+      for ranks in 1 $(yes 16 | head -n 10); do
+        in_terminal "PATH='$long' $sennit run -n $ranks head -n 1 /dev/tty; exit"; is $? 149; has 1 'needs the terminal'
       done
     )sh"},
 
