@@ -11,5 +11,5 @@ A server refers to the founders of a job that has died before it could announce 
 **Tests.** `DeathOfEveryRank.*`, `RegistryTest.RefersToTheFounders*`, `Membership.AReplacementTakesNeither*`. A first attempt counted only a witness's proof. Where all ranks of a machine had died there was none,
 and 11 of 30 retries of a job on three machines hung; now none of 24 does.
 
-**Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest, or if a firewall rejects its packets for two peer timeouts.
+**Cost.** A referral names only some of the members of a large job. A replacement fails if all of those have exited while it is cut off from the rest, or if a firewall rejects its packets for two peer timeouts. No scenario shows the first case, which needs a job with more members than the 32 of a referral, all of those gone, and a cut from the rest.
 For a job whose server has gone too, see [restart_outwaits_its_server](restart_outwaits_its_server.md).
