@@ -7,7 +7,7 @@
 #include <optional>
 #include <unordered_map>
 
-#include "providers/tcp/backlog_watch.hpp"
+#include "providers/tcp/stall_timeout.hpp"
 
 namespace sennit::tcp {
 
@@ -29,9 +29,9 @@ struct Connection {
   bool awaits_room = false;    ///< Whether the kernel has been asked to say when it takes more bytes.
   /// The start of the first packet, which bounces if the peer's machine refuses the connection.
   std::vector<std::byte> quote{};
-  std::optional<BacklogWatch> backlog{};  ///< From when the connection stands.
+  std::optional<StallTimeout> timeout{};  ///< From when the connection stands.
 
-  bool stands() const { return backlog.has_value(); }
+  bool stands() const { return timeout.has_value(); }
 };
 
 /// An endpoint's connections, of which there are never more than a limit. The one that was used longest ago makes way.

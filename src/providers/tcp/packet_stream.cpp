@@ -1,9 +1,7 @@
 #include "providers/tcp/packet_stream.hpp"
 
-#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -25,12 +23,6 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
-std::uint64_t PacketStream::acknowledged_bytes() const {
-  int held = 0;
-  ::ioctl(descriptor(), SIOCOUTQ, &held);
-  return written_ - std::min<std::uint64_t>(held, written_);
-}
-
 Duration PacketStream::round_trip() const { return std::chrono::microseconds(info_of(descriptor()).tcpi_rtt); }
 
 Duration PacketStream::since_last_arrival() const {
@@ -40,11 +32,6 @@ Duration PacketStream::since_last_arrival() const {
 void PacketStream::set_timeout(Duration timeout) const {
   const auto ms = static_cast<int>(timeout / std::chrono::milliseconds(1));
   ::setsockopt(descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, sizeof ms);
-}
-
-void PacketStream::discard_on_close() const {
-  const linger at_once{.l_onoff = 1, .l_linger = 0};
-  ::setsockopt(descriptor(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 PacketStream::FrameHeader PacketStream::header_of(const Burst& burst) {
@@ -108,7 +95,7 @@ std::size_t PacketStream::send(std::span<iovec> pieces) {
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t sent = ::syscall(SYS_sendmsg, descriptor(), &message, MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN) error_ = errno;
-  if (sent > 0) written_ += sent;
+  has_written_ = has_written_ || sent > 0;
   return std::max<ssize_t>(sent, 0);
 }
 

@@ -27,18 +27,13 @@ class PacketStream {
   int error() const { return error_; }
 
   /// Whether the kernel has taken any bytes, which it does only once the connection stands.
-  bool has_written() const { return written_ != 0; }
-  /// How many bytes it has been given in all, and how many of those the peer's kernel has acknowledged.
-  std::uint64_t given_bytes() const { return written_ + unsent_bytes(); }
-  std::uint64_t acknowledged_bytes() const;
+  bool has_written() const { return has_written_; }
   /// The kernel's estimate, which at first is that of the handshake.
   Duration round_trip() const;
   /// How long ago the latest bytes reached this machine.
   Duration since_last_arrival() const;
   /// Has the kernel end the stream with ETIMEDOUT once it has tried in vain for so long.
   void set_timeout(Duration timeout) const;
-  /// Has the kernel drop what it still holds when the stream is closed.
-  void discard_on_close() const;
 
   /// Keeps a burst for the next `write` or `flush`.
   void queue(const Burst& burst);
@@ -68,7 +63,7 @@ class PacketStream {
 
   FileDescriptor socket_;
   int error_ = 0;
-  std::uint64_t written_ = 0;  ///< How many bytes the kernel has taken.
+  bool has_written_ = false;
   std::vector<std::byte> unsent_;
   std::size_t flushed_ = 0;          ///< How many bytes at the front of `unsent_` the kernel has taken since.
   std::vector<std::byte> leftover_;  ///< The start of the header or packet in which the last read ended.

@@ -110,15 +110,13 @@ class TcpProvider final : public DatagramProvider {
     Connection* connection = connections_.to(peer);
     if (connection == nullptr) return nullptr;
     const Time present = coarse_now();
-    if (!connection->backlog) {
+    if (!connection->timeout) {
       // One that is overdue goes on beside the fresh one, since the peer may only be far away.
       connection->stream.flush();
       return connection->stream.has_written() || present - connection->opened_at < stall_limit_ ? connection : nullptr;
     }
-    if (!connection->backlog->is_stale(connection->stream, present)) return connection;
-    connection->stream.discard_on_close();
-    connections_.close(*connection);
-    return nullptr;
+    connection->timeout->correct(connection->stream, present);
+    return connection;
   }
 
   static bool has_just_connected(const Connection& connection) {
@@ -126,7 +124,7 @@ class TcpProvider final : public DatagramProvider {
   }
 
   /// Call when a connection stands, and so its round trip is known.
-  void set_limits(Connection& connection) const { connection.backlog.emplace(connection.stream, stall_limit_); }
+  void set_limits(Connection& connection) const { connection.timeout.emplace(connection.stream, stall_limit_); }
 
   /// Of the attempts to reach a peer, the first to succeed carries its packets (RFC 8305). Returns false, and closes
   /// this one, if it has come too late.

@@ -63,4 +63,36 @@ static const sennit::test::Scenarios kTable{
       control together trial "always "{1..6}
       together trial "later "{1..14}
     )sh"},
+
+    {.name = "tcp_new_black_hole_fails_distant_transfer",
+     .seconds = 70,
+     .open = "Probes wait behind the data in a fresh connection's slow start",
+     .script = kPairs + R"sh(
+      trial() {
+        MTU=9000 two_hosts $1$2; control netlab delay 100000
+        SENNIT_PROVIDERS=$1 pairs 8 4000000
+        control await 20 16 ^met; sleep 4
+        [[ $2 == calm ]] || control ip -n $NETLAB-switch link set p1 mtu 1500
+        nothing_fails_for 18
+        netlab down
+      }
+      control together trial "udp narrowed" "tcp calm"
+      trial tcp narrowed
+    )sh"},
+
+    {.name = "tcp_short_cut_fails_distant_transfer",
+     .seconds = 70,
+     .open = "Probes wait behind the data in a fresh connection's slow start",
+     .script = kPairs + R"sh(
+      trial() {
+        two_hosts $1$2; control netlab delay 200000
+        SENNIT_PROVIDERS=$1 pairs 12 2000000
+        control await 35 24 ^met; sleep 2
+        [[ $2 == calm ]] || { control netlab cut 1; sleep 4; control netlab heal; }
+        nothing_fails_for 12
+        netlab down
+      }
+      control together trial "udp cut" "tcp calm"
+      trial tcp cut
+    )sh"},
 };
