@@ -59,7 +59,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [restart_in_range_joins_late](restart_in_range_joins_late.md) | open | In a crowded range of ports, a restarted rank can take 9 s or more to join |
 | [machine_vouches_for_stranger](machine_vouches_for_stranger.md) | fixed | A machine's word for a stranger put a send's error off |
 | [tcp_never_connects_far_away](tcp_never_connects_far_away.md) | fixed | Over `tcp`, no connection opens at a round trip of 1.2 s |
-| [tcp_backlog_gives_up_live_peers](tcp_backlog_gives_up_live_peers.md) | partly fixed | Over `tcp`, heavy loss or a link that slows down fails live peers |
+| [tcp_backlog_gives_up_live_peers](tcp_backlog_gives_up_live_peers.md) | open | Over `tcp`, heavy loss or a link that slows down fails live peers |
+| [tcp_short_cut_fails_distant_transfer](tcp_short_cut_fails_distant_transfer.md) | open | Over `tcp`, a short cut can fail busy pairs that are far apart |
+| [tcp_new_black_hole_fails_distant_transfer](tcp_new_black_hole_fails_distant_transfer.md) | open | Over `tcp`, a distant path that begins to drop large packets can fail busy pairs |
+| [other_domain_hears_of_successor_late](other_domain_hears_of_successor_late.md) | open | Another domain can take an old life's message just after its successor was met |
 | [replacement_at_dead_ranks_ports_is_written_off](replacement_at_dead_ranks_ports_is_written_off.md) | fixed | A replacement at another dead rank's ports was written off at once |
 | [tcp_blocked_port_is_reported_late](tcp_blocked_port_is_reported_late.md) | open | Over `tcp`, a blocked port is reported late among hundreds of idle sessions |
 | [rare_seeds_break_deadlines](rare_seeds_break_deadlines.md) | partly fixed | Four fresh seeds have a stuck send, a late error or a needless failure |
@@ -100,7 +103,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [notice_in_recover_takes_disks_copies](notice_in_recover_takes_disks_copies.md) | fixed | Machines that left within `recover` took the only files of some parts |
 | [job_ignores_signs_of_teams](job_ignores_signs_of_teams.md) | fixed | A team whose folder was missing began afresh beside its sign |
 | [verify_passes_damaged_ancestors](verify_passes_damaged_ancestors.md) | fixed | A damaged record of ancestors counted as none |
-| [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | partly fixed | A commit that was cut short can stop a much later job |
+| [interrupted_commit_blocks_later_jobs](interrupted_commit_blocks_later_jobs.md) | open | A commit that was cut short can stop a much later job |
+| [interrupted_commit_hides_confirmed_history](interrupted_commit_hides_confirmed_history.md) | fixed | A flushed history was passed over if its last commit was cut short |
 | [flush_asks_departed_lenders](flush_asks_departed_lenders.md) | fixed | A team that has only restored is slow to leave after others have left |
 | [leaver_without_heir_succeeds](leaver_without_heir_succeeds.md) | fixed | A leaver whose files nobody could take exited with 0 |
 | [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) | fixed | Another team's stalled disk held a leaver and its files |

@@ -4,15 +4,10 @@
 
 **Cause.** Only a takeover that sees the uncommitted folder puts it among [the ancestors](longer_branch_hides_earlier_one.md). Before those were stored, the version was removed once its number had been reached.
 
-**Fix.** The rule is that a write which any disk has whole and uncommitted was never called durable by its job. A survey that finds a second history now agrees on those writes, and judges again without them. `verify` and `list` do likewise. The takeover then records them, as before.
+**Why it stays.** The last job can still see the uncommitted folder, and could pass the version over. But the disks have the same bytes if a job on the first disk alone has restored and flushed it, which made it durable. To undo the stored ancestors would lose data, which is worse.
 
-**Cost.** The disks have the same bytes if a job on the first disk alone has restored and flushed that version, so it is then passed over too. A takeover always had that doubt. It takes a job with no disk of the one that flushed, which [no job can know](../unseen-disks.md#what-no-job-can-know), whereas the refusal needed only a crash. A version that such a job has saved still counts as a second history, and so does one that it has marked on the other disk.
+A takeover has the same doubt, and does pass the version over, or every crash amid a commit would need an operator. That takes a job with no disk of the one that flushed, which [no job can know](../unseen-disks.md#what-no-job-can-know).
 
-**What remains.** A job that has the disk which committed, and none that shows the interruption, is still refused. Two ways were considered, and not built:
+**An attempt that was undone.** 6dda0f5b let a survey pass over any write that one of its disks has whole and uncommitted. That [lost a flushed history](interrupted_commit_hides_confirmed_history.md).
 
-| option | why not |
-|---|---|
-| A job that mends leaves a note of the write on its other disks. | It shuts no running job out, so the write may yet become durable. |
-| It takes the folder over instead. | A job that only reads would end the writes of a running one. |
-
-**Test.** The scenario of this name. `unwitnessed_interruption_blocks_later_jobs` shows what remains, and is expected to fail.
+**Test.** The scenario of this name, which is expected to fail.

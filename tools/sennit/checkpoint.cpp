@@ -83,8 +83,7 @@ WriteId latest_in(FileSystem& files, std::span<const Path> folders) {
   return latest;
 }
 
-/// What a job with these disks would pass over. Reports each record that is damaged or cannot be read. Returns nothing
-/// if only one of the latter could tell.
+/// Reports each record that is damaged or cannot be read. Returns nothing if only one of the latter could tell.
 std::optional<Ancestry> ancestry_in(FileSystem& files, std::span<const Path> folders, const WriteId& id,
                                     std::string& report) {
   std::optional<Ancestry> found;
@@ -101,13 +100,7 @@ std::optional<Ancestry> ancestry_in(FileSystem& files, std::span<const Path> fol
       has_unreadable = true;
     }
   }
-  if (!found && has_unreadable) return std::nullopt;
-  Ancestry ancestry = found.value_or(Ancestry::unrecorded(id, has_damaged));
-  for (const Path& folder : folders) {
-    for (const WriteId& write : Listing(files, folder).interrupted())
-      ancestry.add(Ancestor{write, Ancestor::Kind::interrupted});
-  }
-  return ancestry;
+  return found || has_unreadable ? found : Ancestry::unrecorded(id, has_damaged);
 }
 
 void list(FileSystem& files, const Stored& stored) {

@@ -101,16 +101,6 @@ std::uint64_t Listing::latest_job() const {
   return latest;
 }
 
-std::vector<WriteId> Listing::interrupted() const {
-  std::vector<WriteId> writes;
-  for (const Entry& entry : entries) {
-    const auto commits_it = [&](const Entry& other) { return other.id == entry.id && other.commits(); };
-    if ((entry.kind == Kind::written || entry.kind == Kind::discarded) && std::ranges::none_of(entries, commits_it))
-      writes.push_back(entry.id);
-  }
-  return writes;
-}
-
 std::string folder_name_of_team(std::uint64_t team) { return fmt::format("team-{}", team); }
 
 std::optional<std::uint64_t> team_of_folder(std::string_view name) {

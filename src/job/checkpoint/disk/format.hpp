@@ -59,8 +59,6 @@ struct Listing {
   void add(const Listing& other);
   WriteId latest_committed() const;
   std::uint64_t latest_job() const;
-  /// For one disk: the writes that it has whole but has not committed. Their jobs cannot have called them durable.
-  std::vector<WriteId> interrupted() const;
 
   std::vector<Entry> entries;
   std::uint64_t later_format = 0;  ///< The highest format of any entry that a later release has made, or 0.

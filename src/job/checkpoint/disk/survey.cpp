@@ -57,7 +57,6 @@ void Survey::list() {
     attempt([&] {
       const Listing own(files, site_.folder.path);
       listing_.add(own);
-      for (const WriteId& id : own.interrupted()) interrupted_here_.insert(id);
       latest_on_[disk] = own.latest_committed();
       if (const auto& teams = site_.folder.teams) {
         const std::vector<std::string> names = names_beside(files, *teams);
@@ -105,28 +104,11 @@ void Survey::read_record() {
 void Survey::judge() {
   last_vote_.is_replaceable = latest_ <= site_.folder.met || latest_.job == site_.folder.job;
   last_vote_.forked_version = ancestry_.version_left_behind(listing_, latest_.job, latest_);
-  after_largest(last_vote_, [this] { last_vote_.forked_version != 0 ? pass_over_interrupted(ancestry_) : conclude(); });
-}
-
-// A takeover that sees such a write records it, but the jobs since may have had no disk that shows it.
-void Survey::pass_over_interrupted(Ancestry ancestry) {
-  const WriteId own = interrupted_here_.empty() ? WriteId() : *interrupted_here_.rbegin();
-  after_greatest(own, interrupted_, [this, ancestry = std::move(ancestry), last = interrupted_]() mutable {
-    if (!interrupted_) {
-      last_vote_.forked_version = ancestry.version_left_behind(listing_, latest_.job, latest_);
-      return after_largest(last_vote_, [this] { conclude(); });
-    }
-    require_of_peers(!last || interrupted_ < last);
-    interrupted_here_.erase(interrupted_);
-    ancestry.add(Ancestor{interrupted_, Ancestor::Kind::interrupted});
-    pass_over_interrupted(std::move(ancestry));
+  after_largest(last_vote_, [this] {
+    site_.folder.latest_job = first_vote_.latest_job;
+    if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
+    if (first_vote_.failure != 0 || lacks_record() || lacks_machines()) compare_disks();
   });
-}
-
-void Survey::conclude() {
-  site_.folder.latest_job = first_vote_.latest_job;
-  if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
-  if (first_vote_.failure != 0 || lacks_record() || lacks_machines()) compare_disks();
 }
 
 void Survey::compare_disks() {

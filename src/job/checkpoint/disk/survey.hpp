@@ -3,8 +3,6 @@
 // is asked.
 #pragma once
 
-#include <set>
-
 #include "job/checkpoint/disk/steps.hpp"
 
 namespace sennit::checkpoint {
@@ -54,9 +52,6 @@ class Survey final : public DiskSteps {
   void compare_disks();
   void read_record();
   void judge();
-  /// Agrees on each interrupted write below the last that it has found, and judges again without those.
-  void pass_over_interrupted(Ancestry ancestry);
-  void conclude();
 
   struct {
     std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0, last_team = 0;
@@ -73,8 +68,6 @@ class Survey final : public DiskSteps {
   Listing listing_;
   WriteId latest_;
   Ancestry ancestry_;
-  std::set<WriteId> interrupted_here_;  ///< As `Listing::interrupted`, for the disks that this rank has listed.
-  WriteId interrupted_;
   std::map<std::size_t, WriteId> latest_on_;  ///< For each disk that this rank has listed.
   std::vector<std::uint8_t> findings_;        ///< For each rank's disk, and then each borrowed one.
 };

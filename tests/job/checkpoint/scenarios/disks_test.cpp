@@ -56,17 +56,6 @@ static const std::string kHeirs = kNotice + R"sh(
 
 /// `go_on WORD...` leaves version 2, in the folder `$id`, committed on disk 0 and only written on disk 1. A job with
 /// these words follows on disks 1 and 2, and then one on disks 2 and 3.
-static const std::string kInterruptedCommit = R"sh(
-  on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
-  go_on() {
-    rm -rf m? old
-    control on_disks 01 7 flush; cp -r m1 old
-    control on_disks 01 8 flush
-    id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
-    control on_disks 12 "$@"; control on_disks 23 9 10 11 flush
-  }
-)sh";
-
 /// `trial OUTCOME SECONDS WORD...` runs silent_team.py, which must report that outcome in time.
 /// The disks are in memory, so that no other test's writes are timed.
 static const std::string kSilentTeam = R"sh(
@@ -384,22 +373,34 @@ static const sennit::test::Scenarios kTable{
       must test -s m0/checkpoint/version-3.*/part-0
       must logged job 40 -n 1 -- $python $here/on_disks.py m@ 1 4 flush; has 1 'restored 3'
     )sh"},
-    {.name = "interrupted_commit_blocks_later_jobs", .script = kInterruptedCommit + R"sh(
-      trial() { go_on "$@"; must $sennit checkpoint verify m?; must on_disks 0123 12 flush; }
+    {.name = "interrupted_commit_blocks_later_jobs", .open = "The last job is refused", .script = R"sh(
+      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+      trial() {
+        rm -rf m? old
+        control on_disks 01 7 flush; cp -r m1 old
+        control on_disks 01 8 flush
+        id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
+        control on_disks 12 "$@"; control on_disks 23 9 10 11 flush
+        must on_disks 0123 12 flush
+      }
       control trial 8 flush
       trial flush
-      logged must on_disks 0123; has 4 'restored 12'; must $sennit checkpoint verify m?
-      # A mark beside the folder shows that a job has made the version durable.
-      go_on flush; touch $id.durable
-      $sennit checkpoint verify m?; is $? 1
-      logged on_disks 0123 12 flush; has + 'two histories'; must test -s m0/checkpoint/version-2.*/part-0
     )sh"},
-    {.name = "unwitnessed_interruption_blocks_later_jobs",
-     .open = "The last job is refused",
-     .script = kInterruptedCommit + R"sh(
-      trial() { go_on "$@"; must on_disks 023 12 flush; }
-      control trial 8 flush
-      trial flush
+    // A commit that was cut short is all that is left of a flushed history, and a job on other machines begins afresh.
+    {.name = "interrupted_commit_hides_confirmed_history", .script = R"sh(
+      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+      trial() {
+        rm -rf m?
+        control on_disks 01 98 flush 99 flush 100 flush
+        control on_disks 02 101 flush
+        rm -r m[02]/*/version-[123].* m[02]/*/*.durable 2>/dev/null
+        id=$(echo m2/*/version-4.*); [[ $1 == whole ]] || control mv $id $id.written
+        control on_disks 34 1 flush
+        $sennit checkpoint verify m[0234]; is $? 1
+        logged on_disks 0234 2 flush; has + 'two histories'; must test -s m0/checkpoint/version-4.*/part-0
+      }
+      control trial whole
+      trial cut_short
     )sh"},
     {.name = "verify_passes_folder_that_no_job_reads", .seconds = 15, .script = R"sh(
       control job 40 -n 1 -- $python $here/on_disks.py saved 0 5 flush
