@@ -134,7 +134,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_isendrecv_replace_gives_wrong_data](mpich_isendrecv_replace_gives_wrong_data.md) | fixed | On MPICH, `MPI_Isendrecv_replace` of a subarray gave wrong data |
 | [mpi_empty_datatype_spoils_next_collective](mpi_empty_datatype_spoils_next_collective.md) | open | An empty datatype in one MPI collective spoils the next |
 | [mpirun_needs_ranks_errors](mpirun_needs_ranks_errors.md) | open | `sennit mpirun` fails a job whose standard error does not reach it |
-| [mpich_envnone_drops_key](mpich_envnone_drops_key.md) | fixed | With MPICH's `-genvnone`, the ranks did not get the job's key |
+| [mpich_envnone_drops_key](mpich_envnone_drops_key.md) | open | With MPICH's `-genvnone`, the ranks do not get the job's key |
 | [fortran_refuses_empty_section](fortran_refuses_empty_section.md) | partly fixed | Fortran takes an empty section for an assumed-size array |
 | [fortran_takes_assumed_size_as_empty](fortran_takes_assumed_size_as_empty.md) | fixed | Fortran moved nothing, or too little, of an assumed-size array |
 | [mpich_mrecv_from_any_rank_crashes](mpich_mrecv_from_any_rank_crashes.md) | fixed | On MPICH, `MPI_Mrecv` into a vector crashed after a probe from any rank |

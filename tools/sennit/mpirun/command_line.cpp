@@ -195,22 +195,6 @@ Words for_open_mpi(int version, const Words& arguments) {
   return words;
 }
 
-/// Adds these variables to each of MPICH's lists of those that it may pass on. `-envnone` is the empty list.
-Words with_listed(const Words& arguments, const Words& names) {
-  const std::string added = fmt::format("{}", fmt::join(names, ","));
-  Words words;
-  for (const std::string& word : arguments) {
-    if (word == "-genvnone" || word == "-envnone") {
-      words.insert(words.end(), {word == "-envnone" ? "-envlist" : "-genvlist", added});
-    } else if (!words.empty() && (words.back() == "-genvlist" || words.back() == "-envlist")) {
-      words.push_back(fmt::format("{},{}", word, added));
-    } else {
-      words.push_back(word);
-    }
-  }
-  return words;
-}
-
 /// MPICH's launcher sends its whole environment to the ranks, in the clear, unless it is told not to.
 Words for_mpich(const Words& arguments) {
   const bool sends_key = exports_key(arguments) || std::ranges::any_of(own_variables(), holds_key);
@@ -222,15 +206,12 @@ Words for_mpich(const Words& arguments) {
   Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
   // Its receive into several blocks can crash after a matched probe from any rank.
   words.insert(words.end(), {"-genv", "MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"});
-  Words secrets;  // Any user can read a command line, so that has only their names.
   for (const std::string& name : own_variables()) {
-    if (holds_key(name) || name.starts_with(kMpirunKeyVariable)) {
-      secrets.push_back(name);
-    } else {
+    // Any user can read a command line.
+    if (!holds_key(name) && !name.starts_with(kMpirunKeyVariable))
       words.insert(words.end(), {"-genv", name + '=' + std::getenv(name.c_str())});
-    }
   }
-  std::ranges::copy(with_listed(arguments, secrets), std::back_inserter(words));
+  words.insert(words.end(), arguments.begin(), arguments.end());
   return words;
 }
 

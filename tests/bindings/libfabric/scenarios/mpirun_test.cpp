@@ -132,7 +132,11 @@ static const Scenarios kTable{
       has 0 "go through the plug-in"
     )sh"},
     // The ranks share no key file, and the launcher is told to pass none of its variables on, or only one.
-    {.name = "mpich_envnone_drops_key", .versions = {kMpich}, .cores = 2, .script = R"sh(
+    {.name = "mpich_envnone_drops_key",
+     .versions = {kMpich},
+     .cores = 2,
+     .open = "The ranks refuse each other",
+     .script = R"sh(
       . "$here/own_homes.sh"
       compile secret
       export LISTED=1 UNLISTED=1
