@@ -376,3 +376,16 @@ A model that had not written them planted stalls, crashes and lost messages, and
 - `team_on_notice_takes_its_disk` has leaving teams of one rank, and writes every save. `machine_on_notice_takes_its_teams_disk` has the find's set-up: two ranks on each machine, and a last save that is not yet on disk.
 - `survive_without_a_round_takes_folder` had lost its look by a job of the trainer's own size.
 - `survive_detaches_changed_holders_tensors` went when a fix was undone. Without it, that same partial fix would pass.
+
+## Scenarios that were starved by other tests
+
+A wrapper around `timeout` recorded how much of each limit a whole run of CI used, on a machine that lost up to half of its cores' time to its host. Four tests stood out. The three scenarios keep their limits, workloads and four cores.
+
+| test | what it showed | change |
+|---|---|---|
+| `readers_fill_owners_memory` | It took 296 of its 300 s beside other tests, and had run out of them twice. | It runs while no other test does. |
+| `many_groups_delay_error` | Errors came after up to 24 s, while other programs used its four cores. | The same. An overloaded machine [still gives late errors](known-bugs.md#tests). |
+| `barrier_swallows_silence` | Five of ten jobs printed nothing within their 25 s, and the others had their errors after 8.5 s. Their warm-up was probably starved. | It declares the four cores that it keeps busy, where it declared one. |
+| `Install.TheDebianPackagePutsThingsWhereTheSystemLooks` | It took 173 of its 240 s, and had run out of them once. | It has no fault and times nothing of the product, so it now has 560 s. |
+
+The first of these also casts doubt on why [the fix for a link that slows](bugs/link_that_slows_gives_up_live_peers.md) was undone: the scenario is about as slow without that fix.

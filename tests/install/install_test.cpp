@@ -126,7 +126,8 @@ TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
 }
 
 TEST(Install, TheDebianPackagePutsThingsWhereTheSystemLooks) {
-  const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR "; build=" SENNIT_BUILD_DIR R"(
+  constexpr int kPackingSeconds = 560;  // cpack and lintian compute for minutes on crowded cores.
+  const std::string script = "source=" SENNIT_SOURCE_DIR "; build=" SENNIT_BUILD_DIR R"(
     set -e; cd $dir
     cpack --config $build/CPackConfig.cmake -B . >/dev/null
     dpkg-deb --field sennit_*.deb Depends | grep libisal
@@ -138,7 +139,8 @@ TEST(Install, TheDebianPackagePutsThingsWhereTheSystemLooks) {
     grep Apache-2.0 root/usr/share/doc/sennit/copyright
     /usr/bin/python3 $source/tests/install/follow_links.py root/usr/share/doc/sennit
     lintian --fail-on error --allow-root sennit_*.deb
-    if [[ -e $build/lib/libsennit-fi.so ]]; then FI_PROVIDER_PATH=$libraries/libfabric fi_info -p sennit; fi)");
+    if [[ -e $build/lib/libsennit-fi.so ]]; then FI_PROVIDER_PATH=$libraries/libfabric fi_info -p sennit; fi)";
+  const ShellResult result = job_script(script, kPackingSeconds);
   EXPECT_EQ(result.status, 0) << result;
 }
 

@@ -107,6 +107,12 @@ int cost_of(const Scenario& row) {
   return (row.seconds >= kLongSeconds ? kOwnCores + row.cores : row.cores) * 1000 + row.seconds;
 }
 
+std::string room_for(const Scenario& row) {
+  if (row.cores == kWholeMachine) return "RUN_SERIAL ON COST -1";
+  if (row.cores == kAlone) return fmt::format("RUN_SERIAL ON COST -1 RESOURCE_GROUPS slices:{}", kOwnCores);
+  return fmt::format("PROCESSORS {0} RESOURCE_GROUPS slices:{0} COST {1}", row.cores, cost_of(row));
+}
+
 void describe_to_ctest(const std::filesystem::path& folder) {
   std::vector<std::string> slices(std::max<std::size_t>(1, usable_cores().size() / kOwnCores));
   for (std::size_t i = 0; i < slices.size(); ++i) slices[i] = fmt::format(R"({{"id":"{}","slots":{}}})", i, kOwnCores);
@@ -116,15 +122,11 @@ void describe_to_ctest(const std::filesystem::path& folder) {
   std::ofstream out(folder / "tests.cmake");
   for (const Trial& trial : trials()) {
     const Scenario& row = trial.row;
-    const std::string room =
-        row.cores == kWholeMachine
-            ? "RUN_SERIAL ON COST -1"
-            : fmt::format("PROCESSORS {0} RESOURCE_GROUPS slices:{0} COST {1}", row.cores, cost_of(row));
     out << fmt::format(
         "add_test({0}.{1} [[{2}/tests/scenarios]] --gtest_filter={0}.{1})\n"
         "set_tests_properties({0}.{1} PROPERTIES {3} LABELS [[scenario{4}]] TIMEOUT 630\n"
         "                     SKIP_REGULAR_EXPRESSION [=[\\[  SKIPPED \\]]=])\n",
-        trial.suite, trial.name, SENNIT_BUILD_DIR, room, trial.version.empty() ? "" : ";latest");
+        trial.suite, trial.name, SENNIT_BUILD_DIR, room_for(row), trial.version.empty() ? "" : ";latest");
   }
 }
 

@@ -18,6 +18,8 @@ inline constexpr const char* kLatestTorch = "TORCH_PYTHON";
 inline constexpr int kOwnCores = 4;
 /// No other test runs meanwhile, and the scenario may use every core.
 inline constexpr int kWholeMachine = 0;
+/// No other test runs meanwhile, and the scenario is confined to kOwnCores.
+inline constexpr int kAlone = -1;
 
 struct Scenario {
   std::string name;
@@ -27,7 +29,7 @@ struct Scenario {
   std::vector<std::string> versions = {kDebian};
   /// Roughly how long it takes. This is no limit: long scenarios start first.
   int seconds = 5;
-  /// How many cores it keeps busy, up to kOwnCores, or kWholeMachine.
+  /// How many cores it keeps busy, up to kOwnCores, or kWholeMachine or kAlone.
   int cores = 1;
   /// What goes wrong, if the bug is still open. The script is then expected to fail.
   std::string open = {};

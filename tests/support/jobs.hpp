@@ -25,14 +25,15 @@ inline void expect_all_ok(const ShellResult& result, int ranks) {
 /// Runs a script that has: $dir, a fresh folder; $host, a loopback address of its own, so that any port is free
 /// there; a key; a name for its jobs; and `wait_all`, which fails if any background command that was noted with
 /// `started` did.
-inline ShellResult job_script(const std::string& script) {
+inline ShellResult job_script(const std::string& script, int limit_seconds = kShellSeconds) {
   return shell(R"(
     dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT
     host=127.$((1 + RANDOM % 60)).$(($$ >> 8 & 255)).$(($$ & 255))
     export SENNIT_KEY=test-$$ SENNIT_JOB_NAME=test-$$
     pids=(); started() { pids+=($!); }
     wait_all() { local status=0; for pid in "${pids[@]}"; do wait $pid || status=$?; done; return $status; }
-  )" + script);
+  )" + script,
+               limit_seconds);
 }
 
 }  // namespace sennit::test

@@ -20,8 +20,10 @@ struct ShellResult {
   }
 };
 
+inline constexpr int kShellSeconds = 240;
+
 /// Runs a bash script to its end, or for `limit_seconds`. The programs of this build come first in its PATH.
-inline ShellResult shell(const std::string& script, int limit_seconds = 240) {
+inline ShellResult shell(const std::string& script, int limit_seconds = kShellSeconds) {
   std::string quoted;
   for (const char letter : script) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
   // Open MPI 4's launchers and daemons make and remove a folder that they all share. One that loses the race fails.

@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "readers_fill_owners_memory", .seconds = 60, .cores = sennit::test::kOwnCores, .script = R"sh(
+    {.name = "readers_fill_owners_memory", .seconds = 60, .cores = sennit::test::kAlone, .script = R"sh(
       lab 2 clean
       netlab on 0 region_owner >grown &
       control within 30 test -s owner

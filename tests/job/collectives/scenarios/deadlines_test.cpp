@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // One rank falls silent, once. No other rank's collective may then wait for more than 10 s.
-    {.name = "barrier_swallows_silence", .cases = {"control", "job"}, .seconds = 40, .script = R"sh(
+    {.name = "barrier_swallows_silence", .cases = {"control", "job"}, .seconds = 40, .cores = 4, .script = R"sh(
       for key in {0..9}; do
         SENNIT_KEY=key-$key timeout -s KILL 25 sennit run -n 12 --providers udp -- stop_after_barrier $1 >>$log &
         sleep 1
@@ -60,7 +60,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A rank crashes while each of so many groups has a call pending.
-    {.name = "many_groups_delay_error", .cases = {"4000", "12000"}, .cores = 4, .script = R"sh(
+    {.name = "many_groups_delay_error", .cases = {"4000", "12000"}, .cores = sennit::test::kAlone, .script = R"sh(
       quiet_job 90 -n 8 --keep-going -- busy_groups $1 >$log
       has 7 .
       holds "$(largest <$log)" '<' 10
