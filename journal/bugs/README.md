@@ -882,7 +882,13 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [notice_turns_crashed_job_into_success](notice_turns_crashed_job_into_success.md) | fixed |
 | [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | open |
 | [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) | fixed |
-| [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | fixed |
+| [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | open |
+| [join_misses_root_machines_other_address](join_misses_root_machines_other_address.md) | open |
+| [contact_points_use_up_descriptors](contact_points_use_up_descriptors.md) | fixed |
+| [doctor_crashes_on_repeated_adapter](doctor_crashes_on_repeated_adapter.md) | fixed |
+| [doctor_says_compatible_builds_refuse](doctor_says_compatible_builds_refuse.md) | fixed |
+| [run_ends_running_teams_for_anothers_wait](run_ends_running_teams_for_anothers_wait.md) | open |
+| [run_hangs_when_wrapped_rank_needs_terminal](run_hangs_when_wrapped_rank_needs_terminal.md) | open |
 | [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
 | [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | open |
 | [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) | open |

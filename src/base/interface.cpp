@@ -120,18 +120,13 @@ std::optional<Interface> best_fit(std::span<const Interface> interfaces, std::st
   std::optional<Interface> best;
   for (Interface interface : interfaces) {
     if (loopback_alias && interface.loopback) interface.address = subnet->base;
-    const bool is_fit = subnet ? subnet->contains(interface.address) : wanted.empty() || wanted == interface.name;
-    if (is_fit && (!best || merit(interface) > merit(*best))) best = interface;
+    const bool fits = subnet ? subnet->contains(interface.address) : wanted.empty() || wanted == interface.name;
+    if (fits && (!best || merit(interface) > merit(*best))) best = interface;
   }
   return best;
 }
 
 }  // namespace
-
-bool fits(const Interface& interface, std::string_view wanted) {
-  const auto names_it = [&](const std::string& entry) { return best_fit({&interface, 1}, entry).has_value(); };
-  return wanted.empty() || std::ranges::any_of(split_interfaces(wanted), names_it);
-}
 
 bool Interface::subnet_contains(const Address& other) const {
   for (std::size_t i = 0; i < other.ip.size(); ++i) {

@@ -37,9 +37,6 @@ std::vector<Interface> list_interfaces();
 /// then what is not internal, then anything but loopback, then IPv4. Throws `Error`, listing the choices, if none fits.
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted);
 
-/// Whether an entry of `wanted` names this interface, its address or its subnet. Any fits an empty list.
-bool fits(const Interface& interface, std::string_view wanted);
-
 /// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.
 std::vector<std::string> split_interfaces(std::string_view list);
 

@@ -471,7 +471,6 @@ Job Job::join(const JoinOptions& options) {
     launch.root = root_within_ports(launch.root, options.settings);
   }
   launch.named_root = launch.root;
-  launch.named_interface = options.settings.interface;
   // Where the rank's last process found the root, it has no name to look up.
   const auto last = RankRecord(launch.record).read();
   if (last && last->root.ip != Address{}.ip) launch.root = last->root.to_string();

@@ -48,10 +48,9 @@ struct Launch {
   membership::Shape shape{};
   /// Whether this launch may begin a job that has spares. Otherwise one of its name may be running on other machines.
   bool may_begin = true;
-  bool may_have_begun = false;    ///< Whether the same command may have begun the job before, on another machine.
-  std::string named_root{};       ///< The `root` as it was given, also where a restart has put an address in its place.
-  std::string named_interface{};  ///< The setting `interface` as it was given, before `join` has chosen one.
-  bool is_slurm_step = false;     ///< Whether Slurm's own variables describe the job.
+  bool may_have_begun = false;  ///< Whether the same command may have begun the job before, on another machine.
+  std::string named_root{};     ///< The `root` as it was given, also where a restart has put an address in its place.
+  bool is_slurm_step = false;   ///< Whether Slurm's own variables describe the job.
 };
 
 /// A name as the user typed it, without the spaces, line ends and quotes around it.

@@ -1,7 +1,5 @@
 #include "job/recovery/contact_points.hpp"
 
-#include <functional>
-
 #include "job/bootstrap/hosts.hpp"
 
 namespace sennit::recovery {
@@ -24,21 +22,6 @@ constexpr std::size_t kMembersAnnounced = 32;
 constexpr std::size_t kMachinesRecalled = 64;
 constexpr Duration kRecallGap = ContactPoints::kTimeToBeCalled / 4;  // A lookup takes a round, and the call another.
 
-/// The addresses besides `local` for which this machine's name may stand. Users name machines on the root's network.
-std::vector<Address> other_addresses_near(const Address& root, const Address& local, std::string_view allowed) {
-  if (is_this_machine(root)) return {};
-  std::vector<Interface> near = list_interfaces();
-  std::erase_if(near, [&](const Interface& each) { return each.is_internal() || !each.subnet_contains(root); });
-  // If the job has been given some of those addresses, the rest may be another job's.
-  const auto is_allowed = [&](const Interface& each) { return fits(each, allowed); };
-  if (std::ranges::any_of(near, is_allowed)) std::erase_if(near, std::not_fn(is_allowed));
-  std::vector<Address> found;
-  for (const Interface& each : near) {
-    if (each.address.ip != local.ip) found.push_back({each.address.ip, root.port});
-  }
-  return found;
-}
-
 }  // namespace
 
 ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membership, const Options& options)
@@ -54,11 +37,9 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       named_root_(options.named_root, local_),
       root_machine_(is_this_machine(root_) ? local_.ip : root_.ip) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
-  for (const Address& address : other_addresses_near(root_, local_, options.named_interface))
-    further_servers_.try_emplace(address);
   if (const auto last = record_.read()) follow(last->referral);
   if (!is_this_machine(root_))
-    try_to_open(server_, local_);  // There, the port is for the job's own server, which may be yet to start.
+    try_to_open();  // There, the port is for the job's own server, which may be yet to start.
 }
 
 void ContactPoints::take(const TransferResult& transfer) {
@@ -66,8 +47,7 @@ void ContactPoints::take(const TransferResult& transfer) {
   if (transfer.sent(kRequestTag) && !transfer.status.ok()) inquiry_gap_ = kRoundGap;
   // The process that had the contact point is gone, and the job may be calling there.
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
-  if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_))
-    try_to_open(server_, local_);
+  if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
   if (transfer.sent(kRequestTag) && transfer.peer == root_) root_answers_ = transfer.status.ok();
   if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
   if (!transfer.received(kAnswerTag) || !mailbox_.endpoint().is_open()) return;
@@ -100,13 +80,9 @@ void ContactPoints::enter_view() {
   if (view.is_elastic()) record_.note(view.phase == membership::Phase::halted ? halted : running);
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
   const bool speaks_for_machine = membership_.leads_machine();
-  const auto inform = [&](std::optional<BootstrapServer>& server, const Address& address) {
-    if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open(server, address);
-    if (server) server->belong_to(view.job);
-    if (speaks_for_machine) send(address, current);
-  };
-  inform(server_, local_);
-  for (auto& [address, server] : further_servers_) inform(server, address);
+  if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
+  if (server_) server_->belong_to(view.job);
+  if (speaks_for_machine) send(local_, current);
   if (view.members.front() == membership_.self() && root_ != local_ && has_root_machine()) send(root_, current);
   watch_root();
 }
@@ -189,8 +165,8 @@ bool ContactPoints::calls_for_replacements() const {
   return members.front() == membership_.self() || (second != members.end() && *second == membership_.self());
 }
 
-void ContactPoints::try_to_open(std::optional<BootstrapServer>& server, const Address& address) try {
-  if (!server) server.emplace(fabric_, address, slots_, name_);
+void ContactPoints::try_to_open() try {
+  if (!server_) server_.emplace(fabric_, local_, slots_, name_);
 } catch (const Error&) {
   return;  // Another process of this machine has it.
 }

@@ -17,7 +17,6 @@
 // the `JobId` if its predecessor has left that in the `RankRecord`. It follows the referrals of one job only.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 
@@ -38,7 +37,7 @@ class ContactPoints {
     bootstrap::JobName name;
     membership::Shape shape;
     bootstrap::RankRecord& record;
-    std::string named_root{}, named_interface{};  ///< As in `Launch`.
+    std::string named_root{};  ///< As in `Launch`.
   };
 
   /// How long a running elastic job may take to call at a machine that has got its root's name.
@@ -75,7 +74,7 @@ class ContactPoints {
   /// Announces the job on the machines whose proof a minority lacks. Returns when to call it again.
   Time call_for_proof(Time now);
   Time call_for_spares(Time now);
-  void try_to_open(std::optional<bootstrap::BootstrapServer>& server, const Address& address);
+  void try_to_open();
   bool has_root_machine() const;
   void watch_root();
   void root_failed(Errc reason);
@@ -98,8 +97,6 @@ class ContactPoints {
   /// The IP address of the ranks on the root's machine, who may use another network than the root.
   decltype(Address::ip) root_machine_;
   std::optional<bootstrap::BootstrapServer> server_;
-  /// The machine's name may stand for any of its addresses in the root's subnet, so each has a contact point too.
-  std::map<Address, std::optional<bootstrap::BootstrapServer>> further_servers_;
   std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
   std::optional<std::uint32_t> announced_view_;
   std::optional<bootstrap::Refusal> refusal_;

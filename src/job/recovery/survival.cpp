@@ -63,8 +63,7 @@ std::vector<std::uint64_t> incarnations_lost(const View& view) {
 
 std::optional<ContactPoints::Options> contact_options(JobState& job) {
   if (job.size == 1) return std::nullopt;
-  return ContactPoints::Options{
-      job.root, job.size, job.name, job.launch.shape, job.record, job.launch.named_root, job.launch.named_interface};
+  return ContactPoints::Options{job.root, job.size, job.name, job.launch.shape, job.record, job.launch.named_root};
 }
 
 RankAddress with_wide_port(RankAddress rank_address, Teams* teams) {

@@ -44,11 +44,11 @@ Findings examine_path_to_host(const Options& options, Settings settings) try {
   if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
   const std::vector<Interface> interfaces = list_interfaces();
   const Address other = bootstrap::resolve_root(host, choose_interface(interfaces, settings.interface).address, now());
-  const std::vector<std::string> adapters = split_interfaces(without_adapters_that_are_down(settings.interface));
-  const auto facing = std::ranges::find_if(
-      adapters, [&](const std::string& each) { return choose_interface(interfaces, each).subnet_contains(other); });
+  const std::vector<Interface> adapters = listed_adapters(settings);
+  const auto facing =
+      std::ranges::find_if(adapters, [&](const Interface& each) { return each.subnet_contains(other); });
   const Link named{facing != adapters.end() ? static_cast<std::size_t>(facing - adapters.begin()) : 0, other};
-  const Address here = choose_interface(interfaces, adapters[named.adapter]).address;
+  const Address here = adapters[named.adapter].address;
   if (other == Address{here.ip, settings.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   settings.port_range.reserved = other.port;  // The other doctor may be on this machine.
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());

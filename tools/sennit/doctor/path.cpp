@@ -151,7 +151,7 @@ class PathExamination {
     if (!other) return {};
     if (!other->has_same_version) {
       return {{"path version", Grade::problem,
-               "the other side has another version of Sennit, so each will refuse the other",
+               "the other side has another version of Sennit, so the path cannot be tried, and jobs may be refused",
                "install the same on both; `sennit --version` shows it"}};
     }
     Findings findings{{"path key", Grade::ok, "both sides hold the same key"}};

@@ -48,12 +48,20 @@ double lost_segments(const tcp_info& account) { return double(account.tcpi_total
 
 Network network_of(const Settings& settings) { return tcp::is_selected(settings) ? Network::tcp : Network::udp; }
 
-Prober::Prober(Network network, const Settings& settings)
-    : network_(network), settings_(settings), key_(job_key(settings)), nonce_(unguessable_number()) {
+std::vector<Interface> listed_adapters(const Settings& settings) {
   const std::vector<Interface> interfaces = list_interfaces();
+  std::vector<Interface> listed;
   for (const std::string& entry : split_interfaces(without_adapters_that_are_down(settings.interface))) {
     const Interface interface = choose_interface(interfaces, entry);
-    if (listed_ == kMostAdapters || std::ranges::count(listed_ips_, interface.address.ip) != 0) continue;
+    if (listed.size() < kMostAdapters && std::ranges::count(listed, interface.address, &Interface::address) == 0)
+      listed.push_back(interface);
+  }
+  return listed;
+}
+
+Prober::Prober(Network network, const Settings& settings)
+    : network_(network), settings_(settings), key_(job_key(settings)), nonce_(unguessable_number()) {
+  for (const Interface& interface : listed_adapters(settings)) {
     adapters_.push_back(open_adapter(interface));
     listed_ips_[listed_++] = interface.address.ip;
   }

@@ -15,6 +15,8 @@ namespace sennit::tool::doctor {
 enum class Network : std::uint8_t { udp, tcp };
 
 Network network_of(const Settings& settings);
+/// The adapters that a job would use, each once, in the order of `Settings::interface`.
+std::vector<Interface> listed_adapters(const Settings& settings);
 
 /// From these shares of lost round trips on, a path gets a note, and is a problem.
 inline constexpr double kNotableLossPercent = 0.5, kHeavyLossPercent = 10;
@@ -23,7 +25,7 @@ inline constexpr std::size_t kTriesPerSize = 24;
 /// A job gives a peer up within this time.
 inline constexpr Duration kSilence = std::chrono::seconds(10);
 
-/// One of our adapters, by its place in `Settings::interface`, and the address at which it probes another machine.
+/// One of our adapters, by its place in `listed_adapters`, and the address at which it probes another machine.
 struct Link {
   std::size_t adapter = 0;
   Address other;

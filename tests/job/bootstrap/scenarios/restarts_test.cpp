@@ -132,6 +132,17 @@ static const sennit::test::Scenarios kTable{
       done
     )sh"},
 
+    {.name = "run_hangs_when_wrapped_rank_needs_terminal", .seconds = 15, .open = "the job hangs", .script = R"sh(
+      exec </dev/null
+      ends() {
+        SHELL=/bin/bash logged timeout -k 3 12 env --default-signal=TTIN,TTOU \
+          script -qec "sennit run -n 2 -- $* head -n 1 /dev/tty; exit" /dev/null
+        has 1 'needs the terminal'
+      }
+      control ends
+      ends timeout 1h
+    )sh"},
+
     // Another launcher's bootstrap server takes a dead rank's port, or nobody does.
     {.name = "dead_rank_is_blamed_on_the_key", .seconds = 10, .open = "a send ends as peer_refused", .script = R"sh(
       trial() {

@@ -3,7 +3,6 @@
 
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 #include <thread>
 
 #include "scenario/program.hpp"
@@ -17,6 +16,16 @@ using namespace std::chrono_literals;
 void tell(const std::string& line) {
   std::puts(line.c_str());
   std::fflush(stdout);
+}
+
+int number_in(const char* variable, int otherwise) {
+  const char* const text = std::getenv(variable);
+  return text != nullptr ? std::stoi(text) : otherwise;
+}
+
+void tell_first_wait() {
+  static bool told = false;
+  if (!std::exchange(told, true)) tell("looking for the job");
 }
 
 /// Gives this rank notice if its number is among the digits.
@@ -114,31 +123,50 @@ SENNIT_PROGRAM(long_step) {
   return 0;
 }
 
-// crashing_team waits|works. Of two teams of one rank, the second crashes once. The first is in `finish` by then, or
-// works until the second has done its part.
-SENNIT_PROGRAM(crashing_team) try {
-  Job job = Job::join({.survive = true, .team_size = 1});
-  const auto await = [](const char* file) {
-    while (!std::filesystem::exists(file)) std::this_thread::sleep_for(10ms);
+// Each team saves STEPS steps of 20 ms, and flushes every FLUSH steps to FOLDER if that is set. TEAM is the teams'
+// size. The process crashes at step CRASH_AT, and waits WAIT seconds for replacements.
+SENNIT_PROGRAM(saving_teams) try {
+  const std::string slot = std::getenv("SENNIT_JOB_RANK");
+  const char* const folder = std::getenv("FOLDER");
+  const int steps = number_in("STEPS", 100'000), flush_every = number_in("FLUSH", 1);
+  RecoveryOptions recovery;
+  if (const int seconds = number_in("WAIT", -1); seconds >= 0)
+    recovery.wait_for_replacements = std::chrono::seconds(seconds);
+  JoinOptions joining{.survive = true, .team_size = number_in("TEAM", 0)};
+  if (number_in("SENNIT_JOB_RESTARTS", 0) != 0) joining.on_wait = tell_first_wait;
+  Job job = Job::join(joining);
+  tell("pid " + slot + " " + std::to_string(getpid()));
+  Checkpoint checkpoint(job, {.folder = folder != nullptr ? folder : "", .disk_every = flush_every});
+  const auto report = [&](const std::string& news) {
+    if (job.rank() == 0) tell("team " + std::to_string(job.team()) + " " + news);
   };
-  if (job.team() == 0) {
-    std::ofstream("begun").close();
-    if (argv[1] == std::string("works")) await("done");
-  } else if (std::getenv("SENNIT_JOB_RESTARTS") == std::string("0")) {
-    await("begun");
-    std::this_thread::sleep_for(1s);
-    raise(SIGKILL);
-  }
-  tell("has done its work");
-  std::ofstream("done").close();
-  for (;; job.recover()) {
+  do {
     try {
-      job.finish();
-      return 0;
+      int step = 0;
+      const NamedBuffers state{{"step", step}};
+      const Restored restored = checkpoint.restore(state);
+      report("runs in epoch " + std::to_string(job.epoch()) + " from version " + std::to_string(restored.version));
+      while (step < steps && !job.should_resize()) {
+        if (step == number_in("CRASH_AT", -1)) std::raise(SIGKILL);
+        std::this_thread::sleep_for(20ms);
+        ++step;
+        checkpoint.save(state);
+        if (step % flush_every != 0) continue;
+        if (folder != nullptr) checkpoint.flush();
+        report("has saved " + std::to_string(step));
+      }
+      if (step == steps) {
+        job.finish();
+        report("has finished");
+        return 0;
+      }
+      checkpoint.save(state);
+      job.resize();
     } catch (const PeerFailed&) {
       continue;
     }
-  }
+  } while (!job.recover(recovery).has_left);
+  return 0;
 } catch (const Error& error) {
   tell(std::string("error: ") + error.what());
   return 1;
@@ -165,12 +193,7 @@ SENNIT_PROGRAM(finishes_when_full) {
 // Grows, shrinks and obeys notice until the file `end` exists. With an argument, it waits for no replacement.
 SENNIT_PROGRAM(runs_until_end) try {
   const std::string slot = std::getenv("SENNIT_JOB_RANK");
-  Job job = Job::join({.on_wait =
-                           [told = false]() mutable {
-                             if (!std::exchange(told, true))
-                               tell(std::string("looking ") + std::getenv("SENNIT_JOB_RESTARTS"));
-                           },
-                       .survive = true});
+  Job job = Job::join({.survive = true});
   tell("pid " + slot + " " + std::to_string(getpid()));
   do {
     try {

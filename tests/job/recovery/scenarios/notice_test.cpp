@@ -75,6 +75,29 @@ END
       trial $1
     )sh";
 
+// The third machine is lost, and a fourth replaces it with `--join $2`. The hosts' names are on the ranks' network, or
+// on another, or stand for one of two IPv6 addresses. Or else the root's machine is named by a second address.
+constexpr const char* kJoinAtHost = R"sh(
+      export NETLAB=lab
+      RAILS=2 lab 4
+      [[ $1 != rails ]] || export SENNIT_INTERFACE=eth1
+      [[ $1 != second ]] || control netlab on 0 ip addr add $2/16 dev eth0
+      if [[ $1 == ipv6 ]]; then
+        for i in 0 1 2 3; do
+          echo "fd00::$((i + 1)) h$i"
+          control netlab on $i sh -c "sysctl -qw net.ipv6.conf.eth0.disable_ipv6=0
+            ip addr add fd00::$((i + 1))/64 dev eth0 nodad; ip addr add fd00::5054:ff:fe00:$i/64 dev eth0 nodad"
+        done >/run/netlab/lab/hosts
+      fi
+      machines 3 7000 0 -n 6 -- runs_until_end >>"$log" 2>&1
+      control await 60 6 ^pid
+      netlab on 2 kill $(netlab on 2 ps -o ppid= $(pid_of 4))
+      netlab on 3 sennit run -n 6 --nodes 3 --node-rank 2 --join $2:7000 -- runs_until_end >>"$log" 2>&1 &
+      must await 40 8 ^pid
+      touch end
+      must wait $!
+    )sh";
+
 static const sennit::test::Scenarios kTable{
     {.name = "second_notice_outwaits_replacements",
      .cases = {"600 5 folder", "600 5 memory"},
@@ -213,25 +236,64 @@ static const sennit::test::Scenarios kTable{
       has 2 'the worker has lived'
     )sh"},
 
-    // Both members crash. Notice comes while their restarts look for the job, or does not come.
+    // A job takes its spares in, and then all ranks crash with their checkpoint. Notice comes while their restarts look
+    // for the job, or does not come.
     {.name = "notice_turns_crashed_job_into_success", .seconds = 25, .script = R"sh(
       trial() {
-        "$sennit" run --name $1 -n 4 --start-with 2 --restart 1 --notice TERM -- \
-          sh -c '[ $SENNIT_JOB_RANK -ge 2 ] || exec runs_until_end' >>"$log" 2>&1 &
-        control await 60 2 ^pid
-        kill -STOP $(pid_of 0) $(pid_of 1); kill -KILL $(pid_of 0) $(pid_of 1)
-        control await 60 2 '^looking 1'
+        FLUSH=5 "$sennit" run --name $1 -n 4 --start-with 2 --restart 1 --notice TERM -- saving_teams >>"$log" 2>&1 &
+        control await 60 4 ^pid
+        control await 60 1 'has saved 5$'
+        ranks=$(for rank in {0..3}; do pid_of $rank; done)
+        kill -STOP $ranks; kill -KILL $ranks
+        control await 60 4 ^looking
         [[ $1 == calm ]] || kill $!
         wait $!; is $? 1
       }
       together trial calm notice
     )sh"},
 
-    {.name = "job_succeeds_without_crashed_team", .seconds = 5, .open = "the status is 0", .script = R"sh(
-      trial() { logged job 90 -n 2 --restart 3 -- crashing_team $1; }
-      control trial works; control has 2 'has done'
-      rm begun done
-      if trial waits; then has 2 'has done'; else is $? 1; fi
+    // Of two teams of one rank, the second crashes once, halfway through its work. The first is still at work, or waits
+    // in `finish`.
+    {.name = "job_succeeds_without_crashed_team", .seconds = 10, .open = "the status is 0", .script = R"sh(
+      trial() {
+        FOLDER=$tmp/saved-$1 TEAM=1 logged job 90 -n 2 --restart 3 -- bash -c "
+          export STEPS=\$((SENNIT_JOB_RANK ? 100 : $1))
+          ((SENNIT_JOB_RESTARTS || !SENNIT_JOB_RANK)) || export CRASH_AT=50
+          exec saving_teams"
+      }
+      control trial 200; control has 2 'has finished'
+      if trial 10; then has 2 'has finished'; else is $? 1; fi
+    )sh"},
+
+    // Six teams of two on three machines. Team 0 loses a rank and goes on. Then two teams of another machine lose one
+    // each, 8 s apart, and wait 12 s for a replacement.
+    {.name = "run_ends_running_teams_for_anothers_wait",
+     .seconds = 30,
+     .open = "the first machine's launcher ends its ranks",
+     .script = R"sh(
+      trial() {
+        export NETLAB=$1 TEAM=2 FOLDER=/var/tmp/saved FLUSH=50
+        lab 3
+        for host in 0 1 2; do
+          control netlab on $host mount -t tmpfs disk /var/tmp
+          WAIT=$((host == 1 ? 12 : 0)) netlab on $host sennit run --name $1 -n 12 --nodes 3 --node-rank $host \
+            --root h0:7000 -- saving_teams >$1$host 2>&1 &
+        done
+        control await 60 1 'team 0 has saved' ${1}0
+        control netlab on 0 kill -KILL $(pid_of 0 ${1}0)
+        control await 60 1 'team 0 runs in epoch 1' ${1}0
+        if [[ $1 == waits ]]; then
+          control netlab on 1 kill -KILL $(pid_of 4 ${1}1)
+          sleep 8
+          control netlab on 1 kill -KILL $(pid_of 6 ${1}1)
+        fi
+        await 25 1 'ending the' ${1}0
+        has 0 'ending the' ${1}0
+      }
+      (control trial calm) & calm=$!
+      (trial waits); status=$?
+      wait $calm || exit
+      exit $status
     )sh"},
 
     {.name = "run_restarts_nobody_after_one_is_spent", .cases = {"once", "twice"}, .seconds = 5, .script = R"sh(
@@ -246,26 +308,22 @@ static const sennit::test::Scenarios kTable{
       must await 60 2 '^pid 2'
     )sh"},
 
-    // The third machine is lost, and a fourth replaces it with `--join h1`. The names are on the ranks' network, or on
-    // another, or stand for one of two IPv6 addresses.
-    {.name = "join_misses_hosts_other_address", .cases = {"plain", "rails", "ipv6"}, .seconds = 10, .script = R"sh(
-      export NETLAB=lab
-      RAILS=2 lab 4
-      [[ $1 != rails ]] || export SENNIT_INTERFACE=eth1
-      if [[ $1 == ipv6 ]]; then
-        for i in 0 1 2 3; do
-          echo "fd00::$((i + 1)) h$i"
-          control netlab on $i sh -c "sysctl -qw net.ipv6.conf.eth0.disable_ipv6=0
-            ip addr add fd00::$((i + 1))/64 dev eth0 nodad; ip addr add fd00::5054:ff:fe00:$i/64 dev eth0 nodad"
-        done >/run/netlab/lab/hosts
-      fi
-      machines 3 7000 0 -n 6 -- runs_until_end >>"$log" 2>&1
-      control await 60 6 ^pid
-      netlab on 2 kill $(netlab on 2 ps -o ppid= $(pid_of 4))
-      netlab on 3 sennit run -n 6 --nodes 3 --node-rank 2 --join h1:7000 -- runs_until_end >>"$log" 2>&1 &
-      must await 40 8 ^pid
-      touch end
-      must wait $!
+    {.name = "join_finds_job_at_any_host", .cases = {"plain h1"}, .seconds = 10, .script = kJoinAtHost},
+    {.name = "join_misses_hosts_other_address",
+     .cases = {"rails h1", "ipv6 h1", "second 10.201.9.1"},
+     .seconds = 45,
+     .open = "the replacement gets no answer",
+     .script = kJoinAtHost},
+
+    // The second machine has so many further addresses in the subnet, and the usual limit of open files.
+    {.name = "contact_points_use_up_descriptors", .cases = {"0", "100"}, .seconds = 5, .script = R"sh(
+      ulimit -Sn 1024
+      lab 2
+      for host in 0 1; do control netlab on $host mount -t tmpfs disk /var/tmp; done
+      for ((i = 1; i <= $1; i++)); do echo "addr add 10.201.9.$i/16 dev eth0"; done | control netlab on 1 ip -b - || exit
+      STEPS=100 FLUSH=10 FOLDER=/var/tmp/saved machines 2 7000 120 -n 2 -- saving_teams >>"$log" 2>&1
+      for launcher in ${launchers[@]}; do must wait $launcher; done
+      has 1 'has finished'
     )sh"},
 
     // The first machine has two addresses in one subnet. Two jobs with one port each get one of them. The first job's

@@ -22,6 +22,15 @@ static const sennit::test::Scenarios kTable{
       control netlab unplug 1 1
       doctors eth0,eth1 0; has 2 "^PROBLEM +path .*$(netlab addr 1 1):"
     )sh"},
+    {.name = "doctor_crashes_on_repeated_adapter", .seconds = 10, .script = kTwoAdapters + R"sh(
+      doctors eth0,10.201.0.0/16,eth1 1; has 4 '^ok +path +UDP passes'
+    )sh"},
+    // The other doctor's header is an earlier one, of wire version 6.
+    {.name = "doctor_says_compatible_builds_refuse", .script = R"sh(
+      lab 2
+      netlab on 1 bash -c 'while sleep 0.1; do printf "sdoctor\6" >/dev/udp/h0/7470; done' &
+      logged netlab on 0 sennit doctor h1; has 1 '^PROBLEM +path version'; has 0 'will refuse'
+    )sh"},
     {.name = "doctor_needs_adapters_own_address", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
       export SENNIT_PROVIDERS=shm,$1
       doctors eth1 0; has 0 PROBLEM; has 2 "^ok +path +... passes .*$(netlab addr 1 1):"
