@@ -17,3 +17,5 @@ The first and the third fail jobs that have no fault, whereas this bug needs a l
 **Not tried.** The replacement could ask the named machine which addresses it has, but something would still have to listen for that question.
 
 **Test.** The scenario of this name is an expected failure. `join_finds_job_at_any_host` is its control.
+
+**A lead, not traced.** On busy cores that control takes 10 s longer in about a third of its runs. One of the new machine's two ranks waits that long for the contact point's answer. a86206d6 did so in 8 of 16 runs. No run waited twice.
