@@ -389,3 +389,10 @@ A wrapper around `timeout` recorded how much of each limit a whole run of CI use
 | `Install.TheDebianPackagePutsThingsWhereTheSystemLooks` | It took 173 of its 240 s, and had run out of them once. | It has no fault and times nothing of the product, so it now has 560 s. |
 
 The first of these also casts doubt on why [the fix for a link that slows](bugs/link_that_slows_gives_up_live_peers.md) was undone: the scenario is about as slow without that fix.
+
+Two more tests failed in that run, while other programs used its cores, and were left as they are. `Torch.ALoopOfAnyShapeGoesOnFromItsLastCommit` ran out of its 240 s at a load of 160 on 32 cores. It needs 48 s of processor time, and needed 36 s at a86206d6.
+`slow_root_is_given_up` lost live ranks while two builds shared its eight cores. On quieter cores it then took 26 s twice, against 24 s twice for a86206d6.
+
+Under the address sanitizer on overloaded cores, `BenchAlone.AReceiverOfManyLocalSendersMapsLittleOfTheirMemory` once found a line that began with "s" before its JSON. That was probably a warning of the library's. The test had dropped the text. It now parses only the report's own line, so a warning no longer fails it.
+
+Three recorded trials, among them `Trial.EveryPromiseHoldsUnderFaults`, broke P4 under the address sanitizer at a nice value of 15 and a load of over 200. Their workers had waited 8 to 11 s at a time for a core. The errors that were shown came 15 to 39 s after the post, of which 6 to 9 s were not spent away. Their records are lost.

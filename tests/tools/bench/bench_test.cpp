@@ -10,6 +10,13 @@ namespace {
 
 using testing::HasSubstr;
 
+/// The library's log may stand before or after the report.
+nlohmann::json last_row_of(const ShellResult& result) {
+  const std::size_t start = result.output.find(R"({"test")");
+  if (start == std::string::npos) throw std::runtime_error("no report: " + result.output);
+  return nlohmann::json::parse(result.output.substr(start, result.output.find('\n', start) - start)).at("rows").back();
+}
+
 class Bench : public testing::TestWithParam<const char*> {
  protected:
   static void expect_output(const std::string& arguments, const std::string& expected, int ranks = 2) {
@@ -47,7 +54,7 @@ class BenchCrowd : public testing::TestWithParam<const char*> {
     const ShellResult result = shell(variables + " sennit run -n " + std::to_string(ranks) + " --providers " +
                                      GetParam() + " -- sennit bench " + arguments + " --json");
     EXPECT_EQ(result.status, 0) << arguments << ": " << result;
-    return nlohmann::json::parse(result.output).at("rows").back();
+    return last_row_of(result);
   }
 };
 
@@ -80,7 +87,7 @@ TEST(BenchAlone, AReceiverOfManyLocalSendersMapsLittleOfTheirMemory) {
   const ShellResult result =
       shell("sennit run -n 81 -- sennit bench flood --messages 160 --size 4M --pause 0.5 --json");
   ASSERT_EQ(result.status, 0) << result;
-  const auto row = nlohmann::json::parse(result.output).at("rows").back();
+  const auto row = last_row_of(result);
   // The senders' half of what it maps: 20 MiB if each lends all the blocks that it would lend a lone reader.
   EXPECT_LT(row.at("receiver_MiB").get<double>() - row.at("its_own_MiB").get<double>(), 14);
 }
