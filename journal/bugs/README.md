@@ -109,6 +109,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [leaver_without_heir_succeeds](leaver_without_heir_succeeds.md) | fixed | A leaver whose files nobody could take exited with 0 |
 | [stalled_heir_holds_leaver](stalled_heir_holds_leaver.md) | fixed | Another team's stalled disk held a leaver and its files |
 | [bequest_fills_disks_that_stay](bequest_fills_disks_that_stay.md) | partly fixed | A leaver's files took the room for other teams' next versions |
+| [takeover_hides_confirmed_history](takeover_hides_confirmed_history.md) | fixed | A takeover gave up the last trace of a flushed history |
+| [paused_spare_gets_no_bequest](paused_spare_gets_no_bequest.md) | fixed | Leavers passed nothing on if the only spare was paused |
+| [slow_heir_fills_cramped_disk](slow_heir_fills_cramped_disk.md) | open | A slow heir makes a leaver fill a cramped disk too |
+| [leavers_crowd_out_their_own_files](leavers_crowd_out_their_own_files.md) | open | Leavers of one team crowd out their own files |
 | [bequest_replaces_files](bequest_replaces_files.md) | partly fixed | A holder of the key could replace a checkpoint's files |
 | [verify_fails_for_root](verify_fails_for_root.md) | fixed | `verify` failed for root on a user's folder |
 | [verify_passes_folder_that_no_job_reads](verify_passes_folder_that_no_job_reads.md) | fixed | `verify` passed a renamed or linked folder |

@@ -44,27 +44,34 @@ void Bequests::add_heirs(std::vector<Member> processes) {
   }
 }
 
-std::vector<Member> Bequests::live_spares() {
+void Bequests::call_spares() {
   const auto view = monitor_.ask(&Membership::view);
-  if (!may_have_spares(*view, will_.slots)) return {};
+  if (!may_have_spares(*view, will_.slots)) return;
   const auto ask_for_spares = [&](const Member& whom, std::size_t most) {
     return monitor_.with_disk_loans(
         [&](DiskLoans& loans) { return loans.ask(whom.monitor, DiskLoans::Topic::spares, {}, most * sizeof(Member)); });
   };
   auto enlisted = ask_for_spares(view->members.front(), will_.slots);
   while (enlisted.wait_for(kOnWaitPeriod) != std::future_status::ready) {
-    if (is_stopped_) return {};
+    if (is_stopped_) return;
   }
-  std::vector<Member> spares = members_and_spares(*view, *enlisted.get().message), live;
-  std::erase_if(spares, [&](const Member& each) { return view->find(each.slot) != nullptr || each == will_.self; });
-  std::vector<std::future<bootstrap::TransferResult>> answers;
-  answers.reserve(spares.size());
-  for (const Member& spare : spares) answers.push_back(ask_for_spares(spare, 0));
-  const Time due = now() + monitor_.ask(&Membership::patience);
-  for (std::size_t index = 0; index < spares.size(); ++index) {
-    if (answers[index].wait_for(due - now()) == std::future_status::ready && answers[index].get().status.ok())
-      live.push_back(spares[index]);
-  }
+  std::vector<Member> spares = members_and_spares(*view, *enlisted.get().message);
+  std::erase_if(spares, [&](const Member& each) {
+    return view->find(each.slot) != nullptr || machines_.contains(machine_of(each.monitor, each.machine));
+  });
+  for (const Member& spare : spares) calls_.push_back({spare, ask_for_spares(spare, 0)});
+  called_ = now();
+  const Time due = called_ + monitor_.ask(&Membership::patience);
+  for (const Call& call : calls_) call.answer.wait_for(due - now());
+}
+
+std::vector<Member> Bequests::take_answers() {
+  std::vector<Member> live;
+  calls_.remove_if([&](Call& call) {
+    if (!is_ready(call.answer)) return false;
+    if (call.answer.get().status.ok()) live.push_back(call.spare);
+    return true;
+  });
   return live;
 }
 
@@ -92,7 +99,10 @@ void Bequests::run() {
 }
 
 Bequests::Heir* Bequests::heir_at(std::size_t index) {
-  if (index == heirs_.size() && !std::exchange(has_spares_, true)) add_heirs(live_spares());
+  if (index == heirs_.size()) {
+    if (!std::exchange(has_spares_, true)) call_spares();
+    add_heirs(take_answers());
+  }
   return index < heirs_.size() ? &heirs_[index] : nullptr;
 }
 
@@ -117,7 +127,12 @@ void Bequests::pass_on(const Path& named, const Path& folder, int copies) {
   while (!is_stopped_ && taken <= copies) {
     const std::size_t most = taken == 0 ? std::max(copies, 1) : copies - taken;
     if (transfers.size() <= most && std::ranges::all_of(transfers, is_slow)) start_next();
-    if (transfers.empty()) break;
+    if (transfers.empty()) {
+      // A silent spare may only be paused, and the last machine that stays.
+      if (taken != 0 || calls_.empty() || now() - called_ >= will_.peer_timeout) break;
+      calls_.front().answer.wait_for(kOnWaitPeriod);
+      continue;
+    }
     transfers.back().result.wait_for(kOnWaitPeriod);
     bool is_needless = false;
     transfers.remove_if([&](Transfer& each) {

@@ -51,15 +51,21 @@ class Bequests {
     std::future<checkpoint::Bequest> result;
     std::jthread thread;
   };
+  struct Call {
+    membership::Member spare;
+    std::future<bootstrap::TransferResult> answer;
+  };
 
   void run();
   /// Adds those of the processes that may stay, unless their machines are listed already.
   void add_heirs(std::vector<membership::Member> processes);
-  /// Those that answer soon, since nothing tells of a spare that is gone.
-  std::vector<membership::Member> live_spares();
+  /// Asks each for a sign of life, since nothing tells of a spare that is gone, and waits for those that answer soon.
+  void call_spares();
+  /// The spares that have answered since this last looked.
+  std::vector<membership::Member> take_answers();
   bool is_member(const Address& monitor);
   void pass_on(const checkpoint::Path& named, const checkpoint::Path& folder, int copies);
-  /// The heir with this index, or null if there are no more.
+  /// The heir with this index, or null if no more are known yet.
   Heir* heir_at(std::size_t index);
   void start(Transfer& transfer, const checkpoint::Path& named, const checkpoint::Path& folder, bool may_cramp);
   bootstrap::Message ask(Transfer& transfer, std::span<const bootstrap::Message> questions, std::size_t answer_bytes);
@@ -71,6 +77,8 @@ class Bequests {
   const Log log_;
   std::deque<Heir> heirs_;  ///< First members, and then spares.
   bool has_spares_ = false;
+  std::list<Call> calls_;  ///< To the spares that are still silent.
+  Time called_{};
   std::set<Address> machines_{machine_of(will_.self.monitor, will_.self.machine)};
   std::optional<Error> failure_;
   std::atomic<bool> is_stopped_ = false;

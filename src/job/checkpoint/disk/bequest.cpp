@@ -133,13 +133,13 @@ bool is_checkpoint_below(const Path& named, const Path& folder) {
          (folder == named / name || (team_of_folder(team.native()) && folder == named / team / name));
 }
 
-// The team may never write to this disk, and so never tidy it.
+// The team may never write to this disk, and so never tidy it. Marks stay, since `id` may not be durable.
 void remove_replaced(FileSystem& files, const Path& folder, const WriteId& id) {
   const std::optional<Ancestry> ancestry = Ancestry::read(files, folder, id);
   if (!ancestry) return;
   const Listing listing(files, folder);
   for (const Entry& entry : listing.entries) {
-    if (entry.commits() && entry.id < id && !ancestry->leaves_behind(entry.id, id.job, id))
+    if (entry.kind == Kind::committed && entry.id < id && !ancestry->leaves_behind(entry.id, id.job, id))
       files.remove(folder / entry.name());
   }
 }

@@ -145,9 +145,10 @@ void Write::tidy() {
   attempt([&] { listing = Listing(site_.files, site_.folder.path); });
   const WriteId latest = listing.latest_committed();
   if (listing.latest_job() > id_.job || overlooked_version(listing) != 0) return;
-  // The disk keeps some mark at all times, or the loss of one folder would look like a new start.
-  const bool is_latest_marked = std::ranges::any_of(
-      listing.entries, [&](const Entry& entry) { return entry.id == latest && entry.kind == Kind::mark; });
+  // A takeover elsewhere may give up a commit that is not durable. Only an older mark then shows what it stood for.
+  const auto is_needed = [&](const Entry& entry) {
+    return entry.kind == Kind::mark && (!is_durable_ || entry.id >= id_);
+  };
   bool is_latest_synced = latest == id_;
   for (const Entry& entry : listing.entries) {
     attempt([&] {
@@ -157,7 +158,7 @@ void Write::tidy() {
         // Its keeper may only be paused, and must not seal a folder that has lost files.
         site_.files.rename(path_of(entry), path_of({entry.id, Kind::discarded}));
         site_.files.remove(path_of({entry.id, Kind::discarded}));
-      } else if (entry.id < latest && (entry.kind != Kind::mark || is_latest_marked)) {
+      } else if (entry.id < latest && !is_needed(entry)) {
         if (!is_latest_synced) site_.files.sync(site_.folder.path);
         is_latest_synced = true;
         site_.files.remove(path_of(entry));

@@ -42,7 +42,8 @@ class Write final : public DiskSteps {
   /// The number of an earlier job's version there from which this job does not stem. Otherwise 0.
   std::uint64_t overlooked_version(const Listing& listing) const;
   void write_copy(Part part);
-  /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes.
+  /// Removes what is older than this disk's latest commit, and the `partial` folders of earlier writes. Marks stay
+  /// until this write is durable.
   void tidy();
   Path path_as(Entry::Kind kind) const { return path_of({id_, kind}); }
 

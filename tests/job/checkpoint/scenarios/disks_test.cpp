@@ -402,6 +402,31 @@ static const sennit::test::Scenarios kTable{
       control trial whole
       trial cut_short
     )sh"},
+    // Two jobs die as disk 2 renames a folder. The next lacks disk 0 and begins afresh, and then all disks meet.
+    {.name = "takeover_hides_confirmed_history", .seconds = 10, .script = R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' glob signal stdlib string unistd sys/syscall) -o die.so -x c - <<<'
+        int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+          if (strstr(from, getenv("DIE_AT")) && atoi(getenv("SENNIT_JOB_RANK")) == 1) {
+            for (glob_t found; glob(getenv("DIE_AFTER"), 0, NULL, &found) != 0;) usleep(10000);
+            kill(getpid(), SIGKILL);
+          }
+          return syscall(SYS_renameat2, from_folder, from, to_folder, to, 0);
+        }'
+      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+      dying() { job 40 -n 2 -- env DIE_AT=$1 "DIE_AFTER=m0/*/$2" LD_PRELOAD=$tmp/die.so $python $here/on_disks.py m@ 02 $3 flush; }
+      trial() {
+        rm -rf m?
+        control on_disks 01 98 flush 99 flush 100 flush
+        dying $1 "version-4.*$2" 101; control ls -d m2/*/version-4.*$1
+        dying .partial "version-$3.*.written" 102; control ls -d m2/*/version-$3.*.partial
+        control on_disks 23 1 flush
+        $sennit checkpoint verify m[023]; is $? 1
+        logged on_disks 023 2 flush; has + 'two histories'
+        rm -r m[23]; logged must on_disks 01; has 2 "restored $((96 + $3))"
+      }
+      control trial .partial .written 4
+      trial .written .durable 5
+    )sh"},
     {.name = "verify_passes_folder_that_no_job_reads", .seconds = 15, .script = R"sh(
       control job 40 -n 1 -- $python $here/on_disks.py saved 0 5 flush
       fresh() { rm -rf night far; cp -a saved night; }
@@ -617,6 +642,60 @@ static const sennit::test::Scenarios kTable{
       }
       control trial $1 sound; ((++jobs))
       trial $1 stalled
+    )sh"},
+    // Both members get notice while the only spare is paused for 4 s. The long timeout keeps that a pause under load.
+    {.name = "paused_spare_gets_no_bequest", .seconds = 15, .script = kHeirs + R"sh(
+      trial() {
+        limit 20 20 20; touch held
+        SENNIT_PEER_TIMEOUT=30s begin 012 '--start-with 2' 0 9; await_parts 2 2 0
+        control await 60 2 '^a spare waits'
+        netlab on 2 kill -$1 $(pid_of 2)
+        for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
+        rm held started.*; sleep 4; netlab on 2 kill -CONT $(pid_of 2)
+        for slot in 0 1; do must wait ${launchers[slot]}; done
+        must has_parts 2 2; end
+      }
+      control trial CONT; ((++jobs))
+      trial STOP
+    )sh"},
+    // Disk 0 has room, and takes 2 s to sync a part. Disk 1 has room for under three versions.
+    {.name = "slow_heir_fills_cramped_disk",
+     .seconds = 15,
+     .open = "The cramped disk gets the files too",
+     .script = kHeirs + R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' stdio string unistd) -o slow.so -x c - <<<'
+        int fsync(int file) {
+          char link[32], path[4096] = "";
+          sprintf(link, "/proc/self/fd/%d", file);
+          if (!access(FLAG, F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/part-")) sleep(2);
+          return fdatasync(file);
+        }' -DFLAG="\"$tmp/own/slow\""
+      trial() {
+        limit 20 7 20; LD_PRELOAD=$tmp/slow.so begin 012 '' 1 9; await_parts 1 1 1
+        netlab on 0 touch $tmp/own/$1; must leave 2; end
+        must has_parts 0 2; must has_parts 1 1
+      }
+      control trial quick; ((++jobs))
+      trial slow
+    )sh"},
+    // The version has 5 MB. A slow disk makes both leavers send it at once.
+    {.name = "leavers_crowd_out_their_own_files",
+     .seconds = 15,
+     .open = "One leaver fails for lack of room",
+     .script = kHeirs + R"sh(
+      control cc -shared -fPIC -include unistd.h -o slow.so -x c - <<<'
+        int fsync(int file) { if (!access(FLAG, F_OK)) usleep(50000); return fdatasync(file); }' -DFLAG="\"$tmp/own/slow\""
+      trial() {
+        limit 20 20 $1; touch held; netlab on 2 touch $tmp/own/slow
+        LD_PRELOAD=$tmp/slow.so begin 012 '--start-with 2' 0 9; await_parts 2 2 0
+        control await 60 2 '^a spare waits'
+        for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
+        rm held started.*
+        for slot in 0 1; do wait ${launchers[slot]}; done
+        end; has 0 'keep this machine.s disk'; must has_parts 2 2
+      }
+      control trial 12; ((++jobs))
+      trial 6
     )sh"},
     // With this timeout, a question to a machine that has left would outlast the limit.
     {.name = "flush_asks_departed_lenders", .seconds = 15, .script = kHeirs + R"sh(
