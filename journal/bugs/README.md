@@ -45,6 +45,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [upgraded_folder_is_refused_after_new_layer](upgraded_folder_is_refused_after_new_layer.md) | fixed | After an upgrade, a folder with a replaced layer was refused |
 | [old_folder_detaches_what_train_sets](old_folder_detaches_what_train_sets.md) | open | After an upgrade, what `train` had added to the state was detached from its variables |
 | [survive_drops_wrapped_step_under_scheduler](survive_drops_wrapped_step_under_scheduler.md) | fixed | Survivors lost an optimizer's wrapped `step` if it had a scheduler |
+| [survive_gives_method_back_too_late](survive_gives_method_back_too_late.md) | fixed | A method that `train` sets once was missing until the loop began |
+| [survive_new_scheduler_hides_wrapped_step](survive_new_scheduler_hides_wrapped_step.md) | fixed | A scheduler that `train` makes hid the wrapped `step` under it |
+| [survive_refuses_method_of_setup](survive_refuses_method_of_setup.md) | fixed | A method that the set-up had only borrowed ended the survivors |
+| [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
+| [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |
 | [torch_scenarios_time_imports](torch_scenarios_time_imports.md) | fixed | Limits of PyTorch's scenarios measured the imports of torch |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |

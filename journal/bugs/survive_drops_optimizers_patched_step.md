@@ -4,6 +4,6 @@
 
 **Cause.** A failure [takes back the methods that `train` has set](survive_wraps_forward_twice.md), but only a module's was missed if a later call did not set it again.
 
-**Fix.** That is an error for an optimizer too. That ended programs that had been exact, so survivors now [get the method back](survive_drops_wrapped_step_under_scheduler.md).
+**Fix.** That is an error for an optimizer too. That [ends programs that had been exact](survive_refuses_method_set_once.md).
 
 **Test.** `survive_keeps_old_functions` has the error.

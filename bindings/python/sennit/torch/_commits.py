@@ -152,6 +152,8 @@ class Commits(Keeper):
             self._load(self._resumed)
             self._shows_beginning, self._may_restore, self._own_steps = False, True, 0
             result = train()
+        if not self._place.calls:
+            self._hooks.methods.require_set_again()
         return result
 
     def watch(self, readers: list[Any]) -> Callable[[], Any]:

@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 
-from ._kinds import SCHEDULER, Fingerprint, Refusal, is_replacement
+from ._kinds import SCHEDULER, Fingerprint, Refusal, replacement
 from ._moved_hooks import hooks_of
 
 _CHANGED = """the {} at `{}` cannot be committed: a round of the loop has given it other {}, which a failure would \
@@ -42,7 +42,7 @@ def _functions_of(owner: Any) -> dict[Any, Any]:
         return {(name, at): each for name, held in lists for at, each in enumerate(held) if isinstance(each, classes)}
     if torch.is_tensor(owner):
         return {}
-    return {name: each for name, each in vars(owner).items() if is_replacement(owner, name, each)}
+    return {name: each for name, held in vars(owner).items() if (each := replacement(owner, name, held)) is not None}
 
 
 def _are_alike(some: dict[Any, Any], others: dict[Any, Any]) -> bool:

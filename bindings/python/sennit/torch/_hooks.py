@@ -20,6 +20,7 @@ from .. import _values
 from . import _kinds as kinds
 from ._hook_variables import ABSENT, Variable, is_cursor, is_of_a_framework, is_of_a_library, variables_of
 from ._inventory import Inventory, SideInventory
+from ._methods import Methods
 from ._storages import StorageWriter
 from ._wrappers import replaced
 
@@ -125,13 +126,7 @@ class Hooks:
         self._first_classes = [
             (each, type(each), dict(vars(type(each)))) for each in modules if kinds.parametrized_in(each)
         ]
-        owners = state.originals(torch.nn.Module, torch.optim.Optimizer).values()
-        self._first_methods = [
-            (each, kinds.methods_of(each)) for each in owners if kinds.kind_of(each) is kinds.ATTRIBUTES
-        ]
-        self._new_methods: list[str] = []  # The paths of the methods that this call has set before its loop.
-        # By the paths of all calls: owner, name and method as a loop last began, or None if none has begun with it.
-        self._last_methods: dict[str, tuple[Any, str, Any] | None] = {}
+        self.methods = Methods(state)
         for owner, table in self._tables():
             for number, hook in table.items():
                 if callable(hook):
@@ -142,7 +137,7 @@ class Hooks:
     @contextlib.contextmanager
     def watching(self, is_committed: Callable[[Any], bool]) -> Iterator[None]:
         self._is_committed = is_committed
-        with contextlib.ExitStack() as stack:
+        with self.methods.watching(), contextlib.ExitStack() as stack:
             for owner in *_OWNERS, *_GLOBAL_OWNERS:
                 for name in [each for each in vars(owner) if each.startswith("register_") and each.endswith("_hook")]:
                     stack.enter_context(replaced(owner, name, self._registering(vars(owner)[name])))
@@ -174,20 +169,15 @@ class Hooks:
         return self._is_anothers or self._is_resized
 
     def begin_loop(self, registered: Any) -> None:
-        """Removes the hooks that the commit says were removed, and gives back methods that were set only once."""
+        """Removes the hooks that the commit says were removed."""
         self._awaited, self._before_loop = {}, len(self._entries)
         self._lasting = set(filter(_is_registered, self._handles))
-        self._new_methods = list(methods := self._replaced_methods())
-        self._last_methods |= methods
+        self.methods.begin_loop()
         entries = self._named_entries()
-        present = {*entries, *self._new_methods}
-        expected = _values.loads(registered) if registered else dict.fromkeys(self._last_methods, (True, True))
+        present, expected = {*entries, *(self.methods.of_loop or ())}, _values.loads(registered) if registered else {}
         for name, (is_registered, is_trains) in expected.items():
             if name in entries and not is_registered:
                 entries[name].table.pop(entries[name].number, None)
-            elif name not in present and (last := self._last_methods.get(name)):
-                setattr(*last)
-                self._new_methods.append(name)
             elif name not in present and is_registered and is_trains and not self.may_differ():
                 raise RuntimeError(_MISSING.format(name))
 
@@ -204,7 +194,7 @@ class Hooks:
         entries = enumerate(self._named_entries().items())
         return _values.dumps(
             {name: (each.number in each.table, at >= self._before_train) for at, (name, each) in entries}
-            | dict.fromkeys(self._new_methods, (True, True))
+            | dict.fromkeys(self.methods.of_loop or (), (True, True))
         )
 
     def drop_later(self) -> None:
@@ -216,25 +206,13 @@ class Hooks:
         for table, first in self._first_tables:
             table.clear()
             table.update(first)
-        self._last_methods = dict.fromkeys(self._replaced_methods()) | self._last_methods
-        for owner, methods in self._first_methods:
-            for name in kinds.methods_of(owner):
-                del vars(owner)[name]
-            vars(owner).update(methods)
+        self.methods.take_back()
         for module, cls, members in self._first_classes:
             module.__class__ = cls
             for name in members.keys() - vars(cls).keys():
                 setattr(cls, name, members[name])
         del self._entries[self._before_train :]
-        self._before_loop, self._lasting, self._new_methods = None, set(), []
-
-    def _replaced_methods(self) -> dict[str, tuple[Any, str, Any]]:
-        return {
-            f"{self._state.path_of(owner)}.{name}": (owner, name, each)
-            for owner, first in self._first_methods
-            for name, each in kinds.methods_of(owner).items()
-            if each is not first.get(name) and kinds.is_replacement(owner, name, each)
-        }
+        self._before_loop, self._lasting = None, set()
 
     def _enter(self, owner: Any, hook: Any, table: dict[int, Any], number: int) -> None:
         if not is_of_a_framework(hook):

@@ -607,14 +607,16 @@ def is_scheduled(step: Any) -> bool:
     return hasattr(step, "_wrapped_by_lr_sched") or hasattr(step, "_with_counter")
 
 
-def is_replacement(owner: Any, name: str, held: Any) -> bool:
-    """Whether that attribute makes a method of the owner's class do something else. A scheduler's wrapper only counts
-    the calls. It is known by its globals, since `functools.wraps` passes its name and its marks on."""
+def replacement(owner: Any, name: str, held: Any) -> Any:
+    """What that attribute calls instead of a method of the owner's class, or `None`. A scheduler's wrapper only counts
+    the calls of what it wraps. It is known by its globals, since `functools.wraps` passes its name and its marks on."""
     if not (callable(held) and callable(method := getattr(type(owner), name, None))):
-        return False
-    is_schedulers = getattr(held, "__globals__", None) is vars(torch.optim.lr_scheduler)
-    is_itself = getattr(held, "__func__", None) is method and held.__self__ is owner
-    return not (is_schedulers or is_itself)
+        return None
+    if getattr(held, "__globals__", None) is vars(torch.optim.lr_scheduler):
+        held = held.__wrapped__
+    elif isinstance(held, types.MethodType) and held.__self__ is owner:
+        held = held.__func__
+    return None if held is method else held
 
 
 def methods_of(owner: Any) -> dict[str, Any]:

@@ -22,6 +22,33 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
                                 control)};
 }
 
+/// The cases are those of methods.py. If each call sets the method, a kill must change nothing.
+/// If only a process's first call does, the job may also be refused.
+Scenario sets_method(const char* name, const std::vector<std::string>& cases, const char* kill) {
+  return {.name = name,
+          .cases = cases,
+          .versions = {kDebian, kLatestTorch},
+          .seconds = 16,
+          .cores = 2,
+          .script = fmt::format(R"sh(
+            how=$1
+            train() {{ OMP_NUM_THREADS=1 logged job 100 -n 2 --restart $(($# - 1)) -- $python $here/methods.py $how "$@"; }}
+            control train once
+            calm=$(grep -m1 '^weights' $log)
+            control has 2 "^$calm"
+            must train always {0}
+            has 1 'restarting it'
+            has 2 "^$calm"
+            if train once {0}; then
+              has 2 "^$calm"
+            else
+              must test $how != calibration
+              must grep -q 'RuntimeError: a failure removes the methods' $log
+              has 0 '^weights'
+            fi)sh",
+                                kill)};
+}
+
 Scenario still_open(const char* reason, Scenario row) {
   row.open = reason;
   return row;
@@ -29,6 +56,9 @@ Scenario still_open(const char* reason, Scenario row) {
 
 const Scenarios kTable{
     exact("survive_wraps_forward_twice", "patching", {"patching+in_train"}),
+    sets_method("survive_gives_method_back_too_late", {"reference", "alias"}, "7"),
+    sets_method("survive_new_scheduler_hides_wrapped_step", {"scheduler"}, "7"),
+    sets_method("survive_refuses_method_of_setup", {"calibration"}, "setup"),
     exact("survive_splits_restored_optimizer_from_model", "tuning",
           {"tuning+before_loop", "tuning+in_round", "tuning+first_call"}),
     still_open("The loop loads the object again, which replaces its tensors",

@@ -110,6 +110,20 @@ static const Scenarios kTable{
     {.name = "survive_shifts_variables_of_hooks",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py RemovedHook"},
+    {.name = "survive_refuses_method_set_once",
+     .open = "A method that `train` sets once in each process ends the survivors of a failure",
+     .script = R"sh(
+      logged $python $here/hidden_state.py MethodSetOnce
+      control has 1 '^(OK$|RuntimeError: .*step. again)'
+      has 1 '^OK$'
+    )sh"},
+    {.name = "survive_drops_one_of_two_wrappers",
+     .open = "A wrapper that each call sets hides that another of the same method is missing",
+     .script = R"sh(
+      logged $python $here/hidden_state.py MethodWrappedTwice
+      control has 1 '^(OK$|AssertionError: Tuples differ)'
+      has 1 '^OK$'
+    )sh"},
     {.name = "survive_refuses_method_of_each_round",
      .open = "A method that each round sets before its use is refused",
      .script = R"sh(

@@ -13,6 +13,7 @@ import logging
 import os
 import random
 import sys
+import types
 import unittest
 import warnings
 import zlib
@@ -784,18 +785,96 @@ def clip_in_step(state: State) -> None:
     state.optimizer.step = clipped
 
 
+def only_once(change: Code) -> Code:
+    """Once in each process, each of which has a state of its own."""
+    changed: list[State] = []
+
+    def change_if_new(state: State) -> None:
+        if not any(each is state for each in changed):
+            changed.append(state)
+            change(state)
+
+    return change_if_new
+
+
+def loop_after(*changes: Code) -> Code:
+    def train(state: State) -> None:
+        for change in changes:
+            change(state)
+        loop(state)
+
+    return train
+
+
+def bind_clipping(state: State) -> None:
+    clip_in_step(state)
+    clipped = state.optimizer.step
+    state.optimizer.step = types.MethodType(lambda _: clipped(), state.optimizer)
+
+
+def fail_if_due(_: State) -> None:
+    if next(failures):
+        raise Failure
+
+
+def restore_schedule(state: State) -> None:
+    state.restore(schedule=torch.optim.lr_scheduler.StepLR(state.optimizer, 1))
+
+
+class MethodSetOnce(Trials):
+    def test_it_is_allowed(self) -> None:
+        self.expect_exact(loop_after(only_once(clip_in_step)))
+
+
+class MethodWrappedTwice(Trials):
+    def test_it_is_exact_or_refused(self) -> None:
+        def halve(state: State) -> None:
+            inner = state.optimizer.step
+            state.optimizer.step = lambda: (inner(), state.model[0].bias.data.mul_(0.5))
+
+        train = loop_after(only_once(clip_in_step), halve)
+        expected = outcome(train, id)
+        try:
+            self.assertEqual(outcome(train, id, (2,)), expected)
+        except RuntimeError as error:
+            self.assertIn("step` again", str(error))
+
+
 class WrappedStep(Trials):
     def test_once_in_each_process_or_in_each_call(self) -> None:
-        patched: list[State] = []
+        once = loop_after(only_once(clip_in_step))
+        for prepare in id, add_schedule:
+            self.expect_exact(loop_after(clip_in_step), prepare)
+            for failing in FAILURES:
+                self.assertEqual(outcome(once, prepare, failing, True), outcome(once, prepare))
+                self.assertRaisesRegex(RuntimeError, "step` again", outcome, once, prepare, failing)
 
-        def train(is_once: bool, state: State) -> None:
-            if not (is_once and state in patched):
-                patched.append(state)
-                clip_in_step(state)
-            loop(state)
+    def test_once_under_a_scheduler_of_each_call(self) -> None:
+        self.expect_exact(loop_after(bind_clipping, restore_schedule))
+        self.expect_exact(loop_after(restore_schedule), bind_clipping)
+        self.expect_exact(loop_after(restore_schedule))
+        for changes in (restore_schedule,), (fail_if_due, restore_schedule), (restore_schedule, fail_if_due):
+            train = loop_after(only_once(bind_clipping), *changes)
+            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (0,))
 
-        for is_once, prepare in itertools.product((True, False), (id, add_schedule)):
-            self.expect_exact(functools.partial(train, is_once), prepare)
+    def test_once_without_a_loop(self) -> None:
+        def train(change: Code, state: State) -> None:
+            change(state)
+            fail_if_due(state)
+
+        outcome(functools.partial(train, clip_in_step), id, (0,))
+        once = functools.partial(train, only_once(clip_in_step))
+        self.assertRaisesRegex(RuntimeError, "step` again", outcome, once, id, (0,))
+
+    def test_once_in_each_call_but_only_for_the_setup(self) -> None:
+        def borrow(state: State) -> None:
+            first = state.optimizer.step
+            clip_in_step(state)
+            fail_if_due(state)
+            state.optimizer.step = first
+
+        for prepare in id, add_schedule:
+            self.expect_exact(loop_after(borrow), prepare)
 
     def test_once_and_then_a_failure_before_the_loop(self) -> None:
         def train(state: State) -> None:
@@ -853,8 +932,8 @@ class NewFunctions(Trials):
                 state.model[1].forward = torch.tanh
             loop(state)
 
-        self.assertEqual(outcome(train, id, (2,)), outcome(train, id))
-        self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), True)
+        for is_replaced in False, True:
+            self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), is_replaced)
 
     def test_a_step_that_only_the_first_call_wraps(self) -> None:
         def train(state: State) -> None:
@@ -862,9 +941,8 @@ class NewFunctions(Trials):
                 clip_in_step(state)
             loop(state)
 
-        for prepare in id, add_schedule:
-            self.assertEqual(outcome(train, prepare, (2,)), outcome(train, prepare))
-            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, prepare, (2,), True)
+        for prepare, is_replaced in itertools.product((id, add_schedule), (False, True)):
+            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, prepare, (2,), is_replaced)
 
     def test_a_new_layers_hook(self) -> None:
         def change(divisor: int, state: State) -> None:

@@ -262,6 +262,7 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid older
       resume older
     )sh"},
+    // The sample was trained with AVX2. Without that, torch gives a fresh run other last bits.
     {.name = "upgraded_folder_is_refused_after_new_layer", .seconds = 20, .cores = 2, .script = R"sh(
       for name in calm killed later; do cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/best $name; done
       weights() {
@@ -270,11 +271,13 @@ const Scenarios kTable{
         has 2 "^weights .* at step $2,"
         grep '^weights' $log >$1.weights
       }
+      control weights fresh 16
       control weights calm 16
+      control diff fresh.weights calm.weights
       control weights later 10
       each weights "later 16" "killed 16 12"
-      must diff calm.weights later.weights
-      must diff calm.weights killed.weights
+      must diff fresh.weights later.weights
+      must diff fresh.weights killed.weights
     )sh"},
     {.name = "old_folder_detaches_what_train_sets",
      .seconds = 15,
