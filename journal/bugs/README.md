@@ -48,6 +48,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_gives_method_back_too_late](survive_gives_method_back_too_late.md) | fixed | A method that `train` sets once was missing until the loop began |
 | [survive_new_scheduler_hides_wrapped_step](survive_new_scheduler_hides_wrapped_step.md) | fixed | A scheduler that `train` makes hid the wrapped `step` under it |
 | [survive_refuses_method_of_setup](survive_refuses_method_of_setup.md) | fixed | A method that the set-up had only borrowed ended the survivors |
+| [survive_refuses_method_after_shrink](survive_refuses_method_after_shrink.md) | open | A method that depends on the number of ranks ends a job that shrinks |
+| [survive_refuses_compiled_lbfgs_scheduler](survive_refuses_compiled_lbfgs_scheduler.md) | open | A scheduler for LBFGS and `torch.compile` end the survivors |
+| [mpich_rewrites_programs_arguments](mpich_rewrites_programs_arguments.md) | fixed | `sennit mpirun` changed a program's own `-envlist` |
+| [tcp_fails_without_fault_at_long_round_trip](tcp_fails_without_fault_at_long_round_trip.md) | fixed | Over `tcp`, busy pairs failed with no fault at a round trip of 1.5 s |
 | [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
 | [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |

@@ -78,6 +78,11 @@ static const Scenarios kTable{
       lab 2
       FI_PROVIDER=tcp passes ': right' across 30 h0,h1 -np 2 $program single
     )sh"},
+    {.name = "mpich_rewrites_programs_arguments", .versions = {kMpich}, .script = R"sh(
+      trial() { logged timeout 30 "$@" -np 1 /bin/echo own -envlist a.txt -envnone; has 1 '^own -envlist a.txt -envnone$'; }
+      control trial mpirun
+      trial "$sennit" mpirun
+    )sh"},
     {.name = "mpich_on_another_transport_fails", .versions = {kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile nothing

@@ -386,6 +386,17 @@ static const sennit::test::Scenarios kTable{
       control trial 8 flush
       trial flush
     )sh"},
+    // One disk has not committed version 2, but a mark there shows that a job has made it durable.
+    {.name = "marked_commit_is_second_history", .seconds = 10, .script = R"sh(
+      on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
+      control on_disks 01 7 flush; cp -r m1 old
+      control on_disks 01 8 flush
+      id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
+      control on_disks 12 flush; control on_disks 23 9 10 11 flush
+      touch $id.durable
+      $sennit checkpoint verify m?; is $? 1
+      logged on_disks 0123 12 flush; has + 'two histories'; must test -s m0/checkpoint/version-2.*/part-0
+    )sh"},
     // A commit that was cut short is all that is left of a flushed history, and a job on other machines begins afresh.
     {.name = "interrupted_commit_hides_confirmed_history", .script = R"sh(
       on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }

@@ -117,6 +117,24 @@ static const Scenarios kTable{
       control has 1 '^(OK$|RuntimeError: .*step. again)'
       has 1 '^OK$'
     )sh"},
+    {.name = "survive_refuses_method_after_shrink",
+     .seconds = 20,
+     .open = "A method that only a larger job sets ends the survivor of a job that shrinks",
+     .script = R"sh(
+      weights() { logged job 120 -n 2 --restart 0 -- $python $here/methods_that_differ.py $*; grep -m 1 ^weights $log; }
+      calm=$(weights always 7); control is "$calm" 'weights *'
+      control is "$(weights if_many -1)" "$calm"
+      is "$(weights if_many 7)" "$calm"
+    )sh"},
+    {.name = "survive_refuses_compiled_lbfgs_scheduler",
+     .versions = {kLatestTorch},
+     .seconds = 30,
+     .open = "A scheduler's wrapper passes for the program's once torch.compile has patched the optimizer's class",
+     .script = R"sh(
+      weights() { logged job 120 -n 2 --restart 1 -- $python $here/methods_that_differ.py $*; grep ^weights $log | uniq; }
+      calm=$(weights compiled -1); control is "$calm" 'weights *'
+      is "$(weights compiled 7)" "$calm"
+    )sh"},
     {.name = "survive_drops_one_of_two_wrappers",
      .open = "A wrapper that each call sets hides that another of the same method is missing",
      .script = R"sh(
