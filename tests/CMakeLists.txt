@@ -163,4 +163,5 @@ if(TARGET sennit_python AND NOT SENNIT_SANITIZE)
   add_dependencies(test_lifetimes sennit_python sennit_developer_tool)
   target_compile_definitions(test_lifetimes PRIVATE SENNIT_WITH_PYTHON)
 endif()
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest_first.cmake)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest_first.cmake
+             ${CMAKE_CURRENT_SOURCE_DIR}/environments.cmake)

@@ -52,6 +52,10 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_refuses_compiled_lbfgs_scheduler](survive_refuses_compiled_lbfgs_scheduler.md) | open | A scheduler for LBFGS and `torch.compile` end the survivors |
 | [mpich_rewrites_programs_arguments](mpich_rewrites_programs_arguments.md) | fixed | `sennit mpirun` changed a program's own `-envlist` |
 | [tcp_fails_without_fault_at_long_round_trip](tcp_fails_without_fault_at_long_round_trip.md) | fixed | Over `tcp`, busy pairs failed with no fault at a round trip of 1.5 s |
+| [leaver_forgets_spares_after_leader_dies](leaver_forgets_spares_after_leader_dies.md) | open | A leaver passes nothing to paused spares if the leader dies |
+| [send_to_woken_peer_is_reset](send_to_woken_peer_is_reset.md) | open | A send to a peer that has just woken can fail |
+| [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
+| [refresh_blames_another_rank](refresh_blames_another_rank.md) | open | `refresh` fails an operation in the name of another rank |
 | [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
 | [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |

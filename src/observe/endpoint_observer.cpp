@@ -27,18 +27,24 @@ EndpointObserver::EndpointObserver(const Settings& settings, const Address& self
   }
 }
 
+History EndpointObserver::history_of(PeerIndex peer) const {
+  const auto value = []<class T>(const T* kept) { return kept != nullptr ? *kept : T{}; };
+  const Failures failures = value(failures_.find(peer));
+  return {value(retransmissions_.find(peer)), value(probes_.find(peer)), failures.count, failures.last};
+}
+
 void EndpointObserver::noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept try {
   if (trace_) trace_->noticed(event, peer, detail);
   const auto reason = Errc(detail);
   if (event == TraceEvent::retransmission) {
-    count_up(histories_[peer].retransmissions);
+    count_up(retransmissions_[peer]);
   } else if (event == TraceEvent::probe) {
-    count_up(histories_[peer].probes);
+    count_up(probes_[peer]);
   } else if (event == TraceEvent::session_ended && is_failure(reason)) {
-    count_up(histories_[peer].sessions_failed);
-    histories_[peer].last_failure = reason;
-  } else if (History* history = histories_.find(peer); history != nullptr && event == TraceEvent::session_opened) {
-    history->last_failure = Errc::ok;
+    count_up(failures_[peer].count);
+    failures_[peer].last = reason;
+  } else if (Failures* failures = failures_.find(peer); failures != nullptr && event == TraceEvent::session_opened) {
+    failures->last = Errc::ok;
   }
 } catch (const std::bad_alloc&) {
   // It goes uncounted.

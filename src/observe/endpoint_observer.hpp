@@ -25,14 +25,19 @@ class EndpointObserver final : public TraceEventObserver {
 
   void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
 
-  History history_of(PeerIndex peer) const {
-    const History* history = histories_.find(peer);
-    return history != nullptr ? *history : History{};
-  }
+  History history_of(PeerIndex peer) const;
   Trace* trace() { return trace_ ? &*trace_ : nullptr; }
 
  private:
-  PerPeer<History> histories_;
+  struct Failures {
+    std::uint8_t count = 0;
+    Errc last = Errc::ok;
+  };
+
+  // Each has its own table, so that the probes which any busy machine draws take no room for the others.
+  PerPeer<decltype(History::retransmissions)> retransmissions_;
+  PerPeer<decltype(History::probes)> probes_;
+  PerPeer<Failures> failures_;
   std::optional<Trace> trace_;
 };
 

@@ -654,20 +654,41 @@ static const sennit::test::Scenarios kTable{
       control trial $1 sound; ((++jobs))
       trial $1 stalled
     )sh"},
-    // Both members get notice while the only spare is paused for 4 s. The long timeout keeps that a pause under load.
-    {.name = "paused_spare_gets_no_bequest", .seconds = 15, .script = kHeirs + R"sh(
+    // Both members get notice while the only spare is paused for 8 s. The long timeout keeps that a pause under load.
+    {.name = "paused_spare_gets_no_bequest", .seconds = 25, .script = kHeirs + R"sh(
       trial() {
         limit 20 20 20; touch held
         SENNIT_PEER_TIMEOUT=30s begin 012 '--start-with 2' 0 9; await_parts 2 2 0
         control await 60 2 '^a spare waits'
         netlab on 2 kill -$1 $(pid_of 2)
         for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
-        rm held started.*; sleep 4; netlab on 2 kill -CONT $(pid_of 2)
+        rm held started.*; sleep 8; netlab on 2 kill -CONT $(pid_of 2)
         for slot in 0 1; do must wait ${launchers[slot]}; done
         must has_parts 2 2; end
       }
       control trial CONT; ((++jobs))
       trial STOP
+    )sh"},
+    // Both members get notice while the spares are paused for 4 s. Half way the leader is killed, except in the
+    // control.
+    {.name = "leaver_forgets_spares_after_leader_dies",
+     .seconds = 25,
+     .open = "The last leaver exits with 0, and the spares have none of its files",
+     .script = kHeirs + R"sh(
+      spares() { for slot in 2 3; do netlab on $slot kill -$1 $(pid_of $slot); done; }
+      trial() {
+        limit 20 20 20 20; touch held
+        SHRINK=1 begin 0123 '--start-with 2' 0 9; await_parts 2 2 0 0
+        control await 60 2 '^a spare waits'; sleep 3
+        spares STOP
+        for slot in 0 1; do netlab on $slot kill -USR1 $(pid_of $slot); done
+        rm held started.*; sleep 2; netlab on 0 kill -$1 $(pid_of 0); sleep 2; spares CONT
+        wait ${launchers[0]}
+        if wait ${launchers[1]}; then has_parts 2 2 || must has_parts 3 2; fi
+        end
+      }
+      control trial CONT; ((++jobs))
+      trial KILL
     )sh"},
     // Disk 0 has room, and takes 2 s to sync a part. Disk 1 has room for under three versions.
     {.name = "slow_heir_fills_cramped_disk",
