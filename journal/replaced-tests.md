@@ -396,3 +396,8 @@ Two more tests failed in that run, while other programs used its cores, and were
 Under the address sanitizer on overloaded cores, `BenchAlone.AReceiverOfManyLocalSendersMapsLittleOfTheirMemory` once found a line that began with "s" before its JSON. That was probably a warning of the library's. The test had dropped the text. It now parses only the report's own line, so a warning no longer fails it.
 
 Three recorded trials, among them `Trial.EveryPromiseHoldsUnderFaults`, broke P4 under the address sanitizer at a nice value of 15 and a load of over 200. Their workers had waited 8 to 11 s at a time for a core. The errors that were shown came 15 to 39 s after the post, of which 6 to 9 s were not spent away. Their records are lost.
+
+## The simulator's guard against hangs, under sanitizers
+
+`Survival.SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines` failed under the address sanitizer, since seed 500000008 used up its 60 s of processor time. Without the sanitizer that seed ends with no violation after 16 s, and with the same trace after 14 s on a86206d6.
+The simulator is exact, so a call that never returns does so in every build. The plain build runs the same seeds and keeps its 60 s. A build with sanitizers now has 300 s.

@@ -22,7 +22,11 @@ namespace {
 constexpr unsigned kMostJobs = 256;
 constexpr unsigned kMostFindings = 1024;
 // A run takes milliseconds. The clock that counts here is the processor's, which a loaded machine does not hurry.
+#ifdef SENNIT_SANITIZED
+constexpr itimerval kHang{.it_value = {.tv_sec = 300}};  // Sanitizers make the same run several times as long.
+#else
 constexpr itimerval kHang{.it_value = {.tv_sec = 60}};
+#endif
 
 struct Board {
   struct Worker {
