@@ -56,6 +56,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [send_to_woken_peer_is_reset](send_to_woken_peer_is_reset.md) | open | A send to a peer that has just woken can fail |
 | [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
 | [refresh_blames_another_rank](refresh_blames_another_rank.md) | open | `refresh` fails an operation in the name of another rank |
+| [random_kills_hung_once](random_kills_hung_once.md) | open | A training job once did not recover from a kill |
 | [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
 | [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |
