@@ -11,7 +11,6 @@
 #include "job/bootstrap/registration.hpp"
 #include "job/recovery/leaving.hpp"
 #include "job/recovery/notice.hpp"
-#include "sennit/checkpoint.hpp"
 
 namespace sennit::recovery {
 
@@ -229,11 +228,12 @@ void Survival::throw_unless_needed() {
   if (refusal && refusal->code == Errc::invalid_argument)
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
   if (is_spare && (has_ended || refusal)) throw NotNeeded();
-  if (is_spare && notice() != Notice::none && hand_disk_on({}, false, kOnWaitPeriod)) leave_as_spare();
+  if (is_spare && notice() != Notice::none && disk_.hand_on({}, {}, false, kOnWaitPeriod)) leave_as_spare();
 }
 
 // A restart's status stands for that of its failed predecessor. So it is 0 only if the job has outlived that failure.
 void Survival::leave_as_spare() {
+  disk_.check({});
   if (!is_restart_ || monitor_.ask(&Membership::is_awaited)) throw NotNeeded();
   must_leave_by_ = std::min(must_leave_by_, deadline_after(now(), job_.fabric.settings().peer_timeout));
   if (now() >= must_leave_by_)
@@ -488,45 +488,6 @@ std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet&
   return found;
 }
 
-bool Survival::hand_disk_on(const membership::SlotSet& leavers, bool has_flushed, Duration longest) {
-  const std::pair occasion(view_ ? epoch_ + 1 : 0, has_flushed);
-  const auto is_done = [&] {
-    if (!bequests_.at(occasion).await(longest)) return false;
-    if (!view_) bequests_.at(occasion).check();  // A spare leaves at once.
-    return true;
-  };
-  if (bequests_.contains(occasion)) return is_done();
-  const auto [view, self] = monitor_.ask([](const Membership& each) { return std::pair(each.view(), each.self()); });
-  if (!view || job_.launch.size == 1) return true;
-  Bequests::Will will{job_.ledger->folders(), {}, leavers, self, job_.launch.size, job_.fabric.settings().peer_timeout};
-  for (const std::string& named : monitor_.with_disk_loans([](DiskLoans& loans) { return loans.folders(); }))
-    will.folders.try_emplace(named, CheckpointOptions().copies);
-  if (will.folders.empty()) return true;
-  const auto berth_of = [&roster = view->roster](membership::Slot slot) {
-    const membership::Team* team = roster.team_of(slot);
-    return team != nullptr ? team->berth : 0;
-  };
-  for (const membership::Member& each : view->members) {
-    if (machine_of(each.monitor, each.machine) != machine_of(self.monitor, self.machine)) continue;
-    if (!view_ || berth_of(each.slot) != job_.ledger->team.berth) {
-      will.left_out.insert(berth_of(each.slot));
-    } else if (each.slot < slot_ || !leavers.contains(each.slot)) {
-      return true;
-    }
-  }
-  if (has_flushed) will.left_out.insert(job_.ledger->team.berth);
-  bequests_.try_emplace(occasion, monitor_, std::move(will), Log(job_.fabric.settings()));
-  return is_done();
-}
-
-// After a flush to disks that stay, only the other teams' files are at stake.
-void Survival::throw_unless_disk_handed_on() const {
-  for (const bool has_flushed : {true, false}) {
-    const auto found = bequests_.find({epoch_ + 1, has_flushed});
-    if (found != bequests_.end() && found->second.await(Duration::zero())) return found->second.check();
-  }
-}
-
 bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
   const bool has_flushed = flush_checkpoints(job_, in_world(on_wait), on_wait);
   const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
@@ -534,7 +495,7 @@ bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWa
   if (!is_leaving_) return true;
   const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
   bool is_passed_on = false;
-  while (!(is_passed_on = hand_disk_on(leavers, has_flushed && !staying.empty(), kOnWaitPeriod)) &&
+  while (!(is_passed_on = disk_.hand_on(epoch_, leavers, has_flushed && !staying.empty(), kOnWaitPeriod)) &&
          !monitor_.ask(is_over))
     InOnWait::call(on_wait);
   if (!is_passed_on || staying.empty()) return is_passed_on;
@@ -586,7 +547,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
                   "all ranks have left on notice, and what they had saved is lost with them: give each checkpoint a "
                   "folder, from which a later job can go on");
     }
-    if (has_left_) return throw_unless_disk_handed_on(), Recovery{.has_left = true};
+    if (has_left_) return disk_.check(epoch_), Recovery{.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
     enter_epoch(next);
@@ -648,7 +609,7 @@ bool Survival::follow_notice() {
   std::vector<membership::Slot> slots;
   for (const membership::Member& each : ranks_) slots.push_back(each.slot);
   const bool is_passed_on =
-      hand_disk_on(membership::SlotSet::of_all(std::move(slots)) - *heirs, false, Duration::zero());
+      disk_.hand_on(epoch_, membership::SlotSet::of_all(std::move(slots)) - *heirs, false, Duration::zero());
   if (step == Step::leave && is_needless && is_passed_on) {
     is_leaving_ = true;
     monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });

@@ -11,9 +11,9 @@
 
 #include "job/bootstrap/join_wait.hpp"
 #include "job/membership/notice_timer.hpp"
-#include "job/recovery/bequests.hpp"
 #include "job/recovery/borrower.hpp"
 #include "job/recovery/epoch_endpoints.hpp"
+#include "job/recovery/leaving_disk.hpp"
 #include "job/recovery/monitor.hpp"
 #include "job/recovery/teams.hpp"
 #include "sennit/job.hpp"
@@ -97,12 +97,6 @@ class Survival {
   std::vector<membership::Member> ranks_among(const membership::SlotSet& slots) const;
   /// Sees to it that no checkpoint needs the leavers, as a collective. Returns false if the epoch ends first.
   bool secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait);
-  /// Passes this disk's checkpoints on, if this is a spare, or the first of its team's ranks here and all of those
-  /// leave. The team's own are left out if it `has_flushed` them to disks that stay. Returns whether that is done in
-  /// time. If no machine that stays could take them, it throws in a spare. A member first leaves, and then calls the
-  /// next.
-  bool hand_disk_on(const membership::SlotSet& leavers, bool has_flushed, Duration longest);
-  void throw_unless_disk_handed_on() const;
   /// Announces this rank's notice, and hands its copies on. It leaves once that is due, if they have arrived, or if
   /// nobody stays and they are all on disk. Returns whether a notice in the team has ended the wait for replacements.
   bool follow_notice();
@@ -151,9 +145,7 @@ class Survival {
   /// The thread that runs the membership protocol. It uses the members above.
   Monitor monitor_;
   Borrower borrower_{monitor_, job_.ledger, job_.launch.size, job_.fabric.settings().peer_timeout};
-  /// By the epoch plus one, or 0 for a spare, and by `has_flushed`. Only the job's end waits for one that a stalled
-  /// disk holds up.
-  std::map<std::pair<std::uint32_t, bool>, Bequests> bequests_;
+  LeavingDisk disk_{job_, monitor_};
 };
 
 }  // namespace sennit::recovery
