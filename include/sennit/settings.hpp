@@ -108,6 +108,9 @@ struct SENNIT_API Settings {
   /// mechanism; the switch has no entry of its own.
   bool path_events = false;
 
+  /// Each says for every checkpoint what the field of that name in `CheckpointOptions` says for one.
+  bool may_start_fresh = false, may_lack_disks = false, may_grow = false, may_shrink = false;
+
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();
   /// Sets one field from text, by its name or its variable's. Throws `Error` on a bad name or value.

@@ -190,6 +190,12 @@ void for_each_setting(Row row) {
   row("relay_rate", &S::relay_rate, Count{0, 1 << 30},
       "the most packets a second that an endpoint forwards for others");
   row("path_events", &S::path_events, Switch{}, "report each change of a peer's path as an event");
+  row("may_start_fresh", &S::may_start_fresh, Switch{},
+      "a checkpoint may find nothing in its folder: give it to the first job only");
+  row("may_lack_disks", &S::may_lack_disks, Switch{},
+      "a checkpoint may go on with too few of its disks to be sure of the latest version");
+  row("may_grow", &S::may_grow, Switch{}, "a restore may leave further ranks without a part");
+  row("may_shrink", &S::may_shrink, Switch{}, "a restore may have parts that ranks must inherit");
 }
 
 /// The environment variable for a setting: "unexpected_bytes" and "SENNIT_UNEXPECTED_BYTES" both give the latter.
