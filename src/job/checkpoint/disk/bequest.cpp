@@ -67,6 +67,11 @@ Message message_of(Question question, const Path& named, const Path& folder) {
   return message;
 }
 
+bool has_files(const Entry& entry) {
+  return entry.kind == Kind::partial || entry.kind == Kind::written || entry.kind == Kind::committed ||
+         entry.kind == Kind::discarded;
+}
+
 /// By their names, the paths of the version's files on this disk.
 std::map<std::string, Path> files_of(FileSystem& files, const Path& folder, const WriteId& id) {
   std::map<std::string, Path> found;
@@ -92,7 +97,7 @@ std::uint64_t reserve_of(FileSystem& files, const Path& folder) {
   if (std::ranges::count(listing.entries, Kind::claim, &Entry::kind) == 0) return 0;
   std::uint64_t largest = 0, all = 0;
   for (const Entry& entry : listing.entries) {
-    if (entry.kind == Kind::claim || entry.kind == Kind::mark) continue;
+    if (!has_files(entry)) continue;
     std::uint64_t bytes = 0;
     for (const std::string& name : files.list(folder / entry.name())) {
       if (const std::unique_ptr<OpenFile> file = files.open(folder / entry.name() / name)) bytes += file->size_bytes();
@@ -125,12 +130,6 @@ Room room_for(FileSystem& files, const Path& named, Path folder) {
     }
   });
   return room;
-}
-
-bool is_checkpoint_below(const Path& named, const Path& folder) {
-  const Path name = folder.filename(), team = folder.parent_path().filename();
-  return named.is_absolute() && is_checkpoints_folder(name.native()) &&
-         (folder == named / name || (team_of_folder(team.native()) && folder == named / team / name));
 }
 
 // The team may never write to this disk, and so never tidy it. Marks stay, since `id` may not be durable.

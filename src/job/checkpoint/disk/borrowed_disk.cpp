@@ -63,6 +63,18 @@ void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Anc
   }
 }
 
+void leave_file(FileSystem& files, const Path& named, const Path& path) {
+  const Path name = path.filename(), folder = path.parent_path();
+  require(is_checkpoint_below(named, folder)
+              ? Entry::parse(name).has_value()
+              : named.is_absolute() && path == named / name && format_in(name.native()) != 0,
+          std::errc::protocol_error);
+  make_folders(files, folder);
+  files.make_file(path);
+  files.sync(folder);
+  sync_folders_above(files, folder);
+}
+
 Message look_up(ConstBytes bytes) {
   require(bytes.size() > sizeof(Question), std::errc::protocol_error);
   const auto question = load<Question>(bytes.data());
@@ -80,6 +92,7 @@ Message look_up(ConstBytes bytes) {
   const Path path = paths[1];
   Message answer;
   if (is_mark) return leave_mark(files, path, paths[2], ancestry), answer;
+  if (question.kind == Question::Kind::empty_file) return leave_file(files, paths[0], path), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
       if (format_in(name) != 0 || is_checkpoints_folder(name)) append_name(answer, name);
@@ -103,6 +116,17 @@ Message look_up(ConstBytes bytes) {
 }
 
 }  // namespace
+
+bool is_checkpoint_below(const Path& named, const Path& folder) {
+  const Path name = folder.filename(), team = folder.parent_path().filename();
+  return named.is_absolute() && is_checkpoints_folder(name.native()) &&
+         (folder == named / name || (team_of_folder(team.native()) && folder == named / team / name));
+}
+
+Path moved(const Path& path, const Path& from, const Path& to) {
+  const Path below = path.lexically_relative(from);
+  return below == "." ? to : to / below;
+}
 
 Message answer_from_disk(ConstBytes question) {
   return answer_with([&] { return look_up(question); });
@@ -164,7 +188,8 @@ class BorrowedDisk::File final : public OpenFile {
 };
 
 std::optional<Message> BorrowedDisk::ask(const Question& question, const Path& path) {
-  const Message message = message_of(question, named_, path);
+  const Message message =
+      there_.empty() ? message_of(question, named_, path) : message_of(question, there_, moved(path, named_, there_));
   require(message.size() <= kMostQuestionBytes, std::errc::filename_too_long);
   std::optional<Message> answer;
   if (!is_lost_) answer = lenders_.ask(lender_, message, question.size_bytes + sizeof(int), on_wait_);
@@ -174,6 +199,10 @@ std::optional<Message> BorrowedDisk::ask(const Question& question, const Path& p
   if (failure == ENOENT) return std::nullopt;
   if (failure != 0) throw std::system_error(failure, std::generic_category());
   return answer;
+}
+
+void BorrowedDisk::leave(const Path& file) {
+  require(ask({Question::Kind::empty_file, 0}, file) || is_lost_, std::errc::no_such_file_or_directory);
 }
 
 std::vector<std::string> BorrowedDisk::list(const Path& folder) {

@@ -46,10 +46,15 @@ class Lenders {
 
 inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
 
+/// Whether this is the folder of a checkpoint, of any team, in the one that the user has named.
+bool is_checkpoint_below(const Path& named, const Path& folder);
+/// What a path within the folder `from` is within the folder `to`.
+Path moved(const Path& path, const Path& from, const Path& to);
+
 /// What `work` returns, followed by the `errno` of its failure, or 0. `take_failure` removes that again.
 bootstrap::Message answer_with(const std::function<bootstrap::Message()>& work);
 int take_failure(bootstrap::Message& answer);
-/// What a lender does. It changes only marks and signs, and reveals only names and files that belong to checkpoints.
+/// What a lender does. It changes only empty files, and reveals only names and files that belong to checkpoints.
 bootstrap::Message answer_from_disk(ConstBytes question);
 /// The named folder in such a question, or else an empty path.
 Path named_in_loan(ConstBytes question);
@@ -66,11 +71,16 @@ class BorrowedDisk final : public ReadableFiles {
 
   std::vector<std::string> list(const Path& folder) override;
   std::unique_ptr<OpenFile> open(const Path& path) override;
+  /// Makes an empty file and its folders, and syncs them: an entry of a checkpoint, or a name with a format in the
+  /// named folder. It does nothing if the disk `is_lost`.
+  void leave(const Path& file);
+  /// For a lender that has another path for the named folder. Calls still take paths below `named`.
+  void look_under(Path there) { there_ = std::move(there); }
   const Address& address() const { return lender_.monitor; }
   bool is_lost() const { return is_lost_; }
 
   struct Question {
-    enum class Kind : std::uint64_t { names, size, bytes, mark } kind;
+    enum class Kind : std::uint64_t { names, size, bytes, mark, empty_file } kind;
     std::uint64_t size_bytes;  ///< The most that the answer may have.
     std::uint64_t offset = 0;  ///< For a mark, how many of its ancestors end the question.
   };
@@ -85,6 +95,7 @@ class BorrowedDisk final : public ReadableFiles {
   Lender lender_;
   const Path& named_;
   const OnWait& on_wait_;
+  Path there_;
   bool is_lost_ = false;
 };
 

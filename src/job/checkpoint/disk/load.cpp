@@ -71,7 +71,11 @@ void Load::read_missing() {
 }
 
 void Load::read_borrowed() {
-  for_each_borrowed([this](ReadableFiles& files, std::size_t) {
+  for_each_borrowed([this](ReadableFiles& files, std::size_t disk) {
+    if (site_.examine) {
+      for (const Part part : site_.examine(disk - site_.seat.placement.size(), id_)) found_.at(part) = kIntact;
+      return;
+    }
     bool may_have_it = true;
     attempt([&] { may_have_it = std::ranges::count(Listing(files, site_.folder.path).entries, id_, &Entry::id) != 0; });
     if (may_have_it) read(files, missing());
@@ -103,6 +107,7 @@ void Load::refuse_for_loss() {
 }
 
 void Load::forget() {
+  if (site_.examine) return;
   // Its job may have died before it synced the commit. A disk that lacks the folder, or is read-only, has nothing to
   // sync.
   attempt([this] { site_.files.sync(site_.folder.path); });

@@ -24,6 +24,9 @@ struct Site {
   std::function<void()> await_absent{};
   /// If set, it has the lenders mark a committed write, which has this ancestry.
   std::function<void(const Folder&, const WriteId&, const Ancestry&)> tell_lenders{};
+  /// If set, a restore is only rehearsed: it changes nothing, and ends once it has found every part. This tells it
+  /// which parts of a version the lender of a borrowed disk has found intact, so that no bytes travel.
+  std::function<std::vector<Part>(std::size_t lender, const WriteId&)> examine{};
 };
 
 class DiskSteps {

@@ -106,6 +106,7 @@ void TwoLevelRestore::after_load() {
       if (refusal_->code() == Errc::data_lost) meet();
     });
   }
+  if (site_.examine) return;
   meet();
   if (site_.folder.job == 0) {
     site_.folder.base_version = load_->id().version;

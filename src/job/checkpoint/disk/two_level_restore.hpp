@@ -17,6 +17,8 @@ class TwoLevelRestore final : public DiskSteps {
   /// These two are as in `Restore`.
   const Restored& restored() const { return restored_; }
   std::size_t corrupt_copies() const { return from_memory_.corrupt_copies(); }
+  /// The version that it has looked for on the disks, if any.
+  const WriteId& sought() const { return sought_; }
   /// What is worth a line in this rank's log, though the restore has succeeded.
   const std::vector<std::string>& warnings() const { return warnings_; }
 
