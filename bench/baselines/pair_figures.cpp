@@ -13,7 +13,7 @@ namespace {
 
 using Kind = Request::Kind;
 
-constexpr std::size_t kRegionBytes = 64 << 20, kWindow = 64, kMiB = 1 << 20;
+constexpr std::size_t kPairRegionBytes = 64 << 20, kWindow = 64, kMiB = 1 << 20;
 constexpr std::chrono::duration<double> kRunTime(0.5);
 
 double microseconds(Duration time) { return time.count() / 1e3; }
@@ -21,8 +21,8 @@ double microseconds(Duration time) { return time.count() / 1e3; }
 class Pair {
  public:
   explicit Pair(Library& library) : library_(library), leads_(library.place().rank == 0) {
-    library.allocate_window(kRegionBytes);
-    memory_ = library.allocate_buffers(kRegionBytes + 2 * sizeof(std::uint64_t));
+    library.allocate_window(kPairRegionBytes);
+    memory_ = library.allocate_buffers(kPairRegionBytes + 2 * sizeof(std::uint64_t));
     library.share_windows();
   }
 
@@ -32,10 +32,10 @@ class Pair {
     print("latency_p99_us", microseconds(trips.p99) / 2);
     print("rate_8B_million_per_s", stream(Kind::send, 8, 2 * kWindow) / 1e6);
     print("rate_4K_million_per_s", stream(Kind::send, 4096, 2 * kWindow) / 1e6);
-    print("send_GB_per_s", stream(Kind::send, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
+    print("send_GB_per_s", stream(Kind::send, kMiB, kPairRegionBytes / kMiB) * kMiB / 1e9);
     print("hot_GB_per_s", stream(Kind::send, kMiB, 1) * kMiB / 1e9);
-    print("read_GB_per_s", stream(Kind::read, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
-    print("write_GB_per_s", stream(Kind::write, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
+    print("read_GB_per_s", stream(Kind::read, kMiB, kPairRegionBytes / kMiB) * kMiB / 1e9);
+    print("write_GB_per_s", stream(Kind::write, kMiB, kPairRegionBytes / kMiB) * kMiB / 1e9);
     print("fetch_add_us", microseconds(chain([&] { fetch_add(); }).p50));
   }
 
@@ -54,12 +54,12 @@ class Pair {
 
   /// Returns the leader's number on both ranks, once both have called it. The follower's answer confirms delivery.
   std::uint64_t agree(std::uint64_t number) {
-    std::memcpy(&memory_[kRegionBytes], &number, sizeof number);
+    std::memcpy(&memory_[kPairRegionBytes], &number, sizeof number);
     for (const bool sends : {leads_, !leads_}) {
-      post(sends ? Kind::send : Kind::receive, kRegionBytes, sizeof number, 1);
+      post(sends ? Kind::send : Kind::receive, kPairRegionBytes, sizeof number, 1);
       complete(1);
     }
-    std::memcpy(&number, &memory_[kRegionBytes], sizeof number);
+    std::memcpy(&number, &memory_[kPairRegionBytes], sizeof number);
     return number;
   }
 

@@ -28,7 +28,7 @@ int wait_for(Counter& counter, std::uint64_t threshold, int timeout_ms) {
   return status == Errc::timed_out ? -FI_ETIMEDOUT : -FI_EAVAIL;
 }
 
-fi_ops_cntr table = {
+fi_ops_cntr counter_table = {
     .size = sizeof(fi_ops_cntr),
     .read = Call<&Counter::read_value>::from_c,
     .readerr = Call<&Counter::read_errors>::from_c,
@@ -43,7 +43,7 @@ fi_ops_cntr table = {
 
 Counter::Counter(Domain& domain, const fi_cntr_attr& attributes, void* context)
     : Object(context), domain_(domain), native_(domain.native()) {
-  ops = &table;
+  ops = &counter_table;
   check_wait_object(attributes.wait_obj);
   require(std::bit_cast<int>(attributes.events) == FI_CNTR_EVENTS_COMP, FI_ENOSYS,
           "a counter can count only completions");

@@ -32,7 +32,7 @@ int try_wait(Fabric& /*fabric*/, fid** objects, int count) {
   return std::ranges::all_of(std::span(objects, count), may_sleep_on) ? 0 : -FI_EAGAIN;
 }
 
-fi_ops_fabric table = {
+fi_ops_fabric fabric_table = {
     .size = sizeof(fi_ops_fabric),
     .domain = Call<&open_domain>::from_c,
     .passive_ep = NotOffered<"passive endpoints">::from_c,
@@ -43,6 +43,6 @@ fi_ops_fabric table = {
 
 }  // namespace
 
-Fabric::Fabric(void* context) : Object(context), native_(settings_under_launcher()) { ops = &table; }
+Fabric::Fabric(void* context) : Object(context), native_(settings_under_launcher()) { ops = &fabric_table; }
 
 }  // namespace sennit::plugin

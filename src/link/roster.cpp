@@ -8,11 +8,12 @@ namespace {
 using std::chrono::milliseconds;
 
 // A word is, from the top, milliseconds that wrap after 12 days, the state, the incarnation and the port.
-constexpr int kIncarnationShift = 16, kStateShift = 32, kTimeShift = 34;
+constexpr int kIncarnationShift = 16, kStateShift = 32, kMillisecondsShift = 34;
 constexpr std::uint64_t kFree = 0;
 
 std::uint64_t time_bits(Time time) {
-  return static_cast<std::uint64_t>(std::chrono::floor<milliseconds>(time.time_since_epoch()).count()) << kTimeShift;
+  return static_cast<std::uint64_t>(std::chrono::floor<milliseconds>(time.time_since_epoch()).count())
+         << kMillisecondsShift;
 }
 
 std::uint64_t encode(const Roster::Mark& mark) {
@@ -21,7 +22,9 @@ std::uint64_t encode(const Roster::Mark& mark) {
 }
 
 Roster::Mark decode(std::uint64_t word, Time now) {
-  const milliseconds age(static_cast<std::int64_t>(time_bits(now) - (word >> kTimeShift << kTimeShift)) >> kTimeShift);
+  const milliseconds age(
+      static_cast<std::int64_t>(time_bits(now) - (word >> kMillisecondsShift << kMillisecondsShift)) >>
+      kMillisecondsShift);
   return {static_cast<std::uint16_t>(word), static_cast<std::uint16_t>(word >> kIncarnationShift),
           Roster::State(word >> kStateShift & 3), std::chrono::floor<milliseconds>(now) - age};
 }

@@ -9,12 +9,12 @@ namespace sennit::wire {
 namespace {
 
 constexpr unsigned kClosedFlag = 0x10;
-constexpr std::size_t kSignatureBytes = 14;
-constexpr std::size_t kSignedEnd = ExitNotice::kBytes - kSignatureBytes;
+constexpr std::size_t kNoticeSignatureBytes = 14;
+constexpr std::size_t kNoticeSignedEnd = ExitNotice::kBytes - kNoticeSignatureBytes;
 
-Digest signature_of(ConstBytes packet, const Secret& job_key) {
+Digest signature_of_notice(ConstBytes packet, const Secret& job_key) {
   return job_key.sign("sennit exit notice",
-                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
+                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kNoticeSignedEnd - kChecksumBytes)});
 }
 
 /// Whether a packet of this kind is itself an answer. None is answered, or two witnesses could answer each other for
@@ -35,15 +35,16 @@ ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key) {
       .put(notice.address)
       .put<8>(notice.incarnation)
       .put<8>(notice.last_words);
-  std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
+  std::copy_n(signature_of_notice(packet, job_key).begin(), kNoticeSignatureBytes, &packet[kNoticeSignedEnd]);
   add_checksum(packet);
   return packet;
 }
 
 std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& job_key) {
   if (packet.size() != ExitNotice::kBytes) return std::nullopt;
-  const Digest expected = signature_of(packet, job_key);
-  if (!same_signature(packet.subspan(kSignedEnd), std::span(expected).first(kSignatureBytes))) return std::nullopt;
+  const Digest expected = signature_of_notice(packet, job_key);
+  if (!same_signature(packet.subspan(kNoticeSignedEnd), std::span(expected).first(kNoticeSignatureBytes)))
+    return std::nullopt;
   Reader reader(&packet[kPrefixBytes]);
   const bool closed = (std::to_integer<unsigned>(packet[kPrefixBytes - 1]) & kClosedFlag) != 0;
   return ExitNotice{reader.get_address(), reader.get<8>(), reader.get<8>(), id_of(packet), closed};

@@ -8,14 +8,17 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kSignatureBytes = 16;
-constexpr std::size_t kHeaderBytes = Heartbeat::kFixedBytes - kSignatureBytes;  // Its last byte counts the processes.
-constexpr int kPurposeShift = 4;                                                // Beside the kind.
-constexpr unsigned kBehind = 0x80;                                              // Beside an age.
+constexpr std::size_t kHeartbeatSignatureBytes = 16;
+constexpr std::size_t kHeartbeatHeaderBytes =
+    Heartbeat::kFixedBytes - kHeartbeatSignatureBytes;  // Its last byte counts the processes.
+constexpr int kHeartbeatPurposeShift = 4;               // Beside the kind.
+constexpr unsigned kBehind = 0x80;                      // Beside an age.
 
-std::size_t signed_end(std::size_t processes) { return kHeaderBytes + processes * Heartbeat::kBytesPerProcess; }
+std::size_t signed_end(std::size_t processes) {
+  return kHeartbeatHeaderBytes + processes * Heartbeat::kBytesPerProcess;
+}
 
-Digest signature_of(ConstBytes packet, std::size_t end, const Address& to, const Secret& job_key) {
+Digest signature_of_heartbeat(ConstBytes packet, std::size_t end, const Address& to, const Secret& job_key) {
   return job_key.sign("sennit heartbeat", {bytes_of(kWireVersion), bytes_of(to.ip), bytes_of(to.port),
                                            packet.subspan(kChecksumBytes, end - kChecksumBytes)});
 }
@@ -26,10 +29,10 @@ std::vector<std::byte> sign(const Heartbeat& heartbeat, const Address& to, const
                             std::size_t least_bytes) {
   SENNIT_ASSERT(heartbeat.processes.size() <= Heartbeat::kMostProcesses);
   const std::size_t end = signed_end(heartbeat.processes.size());
-  std::vector<std::byte> packet(std::max(end + kSignatureBytes, least_bytes));
+  std::vector<std::byte> packet(std::max(end + kHeartbeatSignatureBytes, least_bytes));
   Writer writer(&packet[kChecksumBytes]);
   writer.put<8>(heartbeat.machine)
-      .put<1>(unsigned(Kind::heartbeat) | unsigned(heartbeat.purpose) << kPurposeShift)
+      .put<1>(unsigned(Kind::heartbeat) | unsigned(heartbeat.purpose) << kHeartbeatPurposeShift)
       .put(heartbeat.from)
       .put<Heartbeat::kStampBytes>(heartbeat.stamp)
       .put<Heartbeat::kStampBytes>(heartbeat.echo)
@@ -41,23 +44,24 @@ std::vector<std::byte> sign(const Heartbeat& heartbeat, const Address& to, const
     const unsigned flags = process.behind ? kBehind : 0;
     writer.put<2>(process.port).put<2>(process.incarnation).put<1>(process.age | flags);
   }
-  std::copy_n(signature_of(packet, end, to, job_key).begin(), kSignatureBytes, &packet[end]);
+  std::copy_n(signature_of_heartbeat(packet, end, to, job_key).begin(), kHeartbeatSignatureBytes, &packet[end]);
   add_checksum(packet);
   return packet;
 }
 
 std::optional<Heartbeat> verify_heartbeat(ConstBytes packet, const Address& to, const Secret& job_key) {
   if (packet.size() < Heartbeat::kFixedBytes || !checksum_holds(packet)) return std::nullopt;
-  const std::size_t end = signed_end(std::to_integer<std::size_t>(packet[kHeaderBytes - 1]));
-  if (packet.size() < end + kSignatureBytes) return std::nullopt;
-  const Digest expected = signature_of(packet, end, to, job_key);
-  if (!same_signature(packet.subspan(end, kSignatureBytes), std::span(expected).first(kSignatureBytes)))
+  const std::size_t end = signed_end(std::to_integer<std::size_t>(packet[kHeartbeatHeaderBytes - 1]));
+  if (packet.size() < end + kHeartbeatSignatureBytes) return std::nullopt;
+  const Digest expected = signature_of_heartbeat(packet, end, to, job_key);
+  if (!same_signature(packet.subspan(end, kHeartbeatSignatureBytes),
+                      std::span(expected).first(kHeartbeatSignatureBytes)))
     return std::nullopt;
 
   Reader reader(&packet[kChecksumBytes]);
   Heartbeat heartbeat;
   heartbeat.machine = reader.get<8>();
-  const std::uint64_t purpose = reader.get<1>() >> kPurposeShift;
+  const std::uint64_t purpose = reader.get<1>() >> kHeartbeatPurposeShift;
   if (purpose > unsigned(Heartbeat::Purpose::wake)) return std::nullopt;
   heartbeat.purpose = Heartbeat::Purpose(purpose);
   heartbeat.from = reader.get_address();

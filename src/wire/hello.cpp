@@ -9,8 +9,8 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
-constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
+constexpr std::size_t kEpochBytes = 4, kHelloSignatureBytes = 16;
+constexpr std::size_t kHelloSignedEnd = Hello::kBytes - kHelloSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
@@ -21,9 +21,9 @@ constexpr unsigned kDrawsKeys = 1;  // Beside the size of packets.
 bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
 // The version is part of what is signed, so a hello of another version is refused.
-Digest signature_of(ConstBytes packet, const Secret& job_key) {
+Digest signature_of_hello(ConstBytes packet, const Secret& job_key) {
   return job_key.sign("sennit hello",
-                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
+                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kHelloSignedEnd - kChecksumBytes)});
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<4>(std::bit_cast<std::uint32_t>(hello.age))
       .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
       .put<kEpochBytes>(hello.epoch);
-  std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
+  std::copy_n(signature_of_hello(packet, job_key).begin(), kHelloSignatureBytes, &packet[kHelloSignedEnd]);
   add_checksum(packet);
   return packet;
 }
@@ -62,8 +62,9 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   const bool padded = is_padded(packet);
   if (packet.size() != Hello::kBytes && !padded) return std::nullopt;
-  const Digest expected = signature_of(packet, job_key);
-  if (!same_signature(packet.subspan(kSignedEnd, kSignatureBytes), std::span(expected).first(kSignatureBytes)))
+  const Digest expected = signature_of_hello(packet, job_key);
+  if (!same_signature(packet.subspan(kHelloSignedEnd, kHelloSignatureBytes),
+                      std::span(expected).first(kHelloSignatureBytes)))
     return std::nullopt;
 
   Reader reader(&packet[kChecksumBytes]);
@@ -94,7 +95,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
 
 std::optional<std::uint32_t> claimed_epoch(ConstBytes packet) {
   if (packet.size() != Hello::kBytes && !is_padded(packet)) return std::nullopt;
-  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kEpochBytes]).get<kEpochBytes>());
+  return static_cast<std::uint32_t>(Reader(&packet[kHelloSignedEnd - kEpochBytes]).get<kEpochBytes>());
 }
 
 }  // namespace sennit::wire

@@ -23,14 +23,14 @@ using testing::ThrowsMessage;
 
 const auto kPage = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
 
-struct Mapping {
-  Mapping(std::size_t size, int protection, int file = -1)
+struct MappedPages {
+  MappedPages(std::size_t size, int protection, int file = -1)
       : bytes(static_cast<std::byte*>(mmap(nullptr, size, protection,
                                            MAP_NORESERVE | (file < 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED), file,
                                            0)),
               size) {}
-  Mapping(const Mapping&) = delete;
-  ~Mapping() { munmap(bytes.data(), bytes.size()); }
+  MappedPages(const MappedPages&) = delete;
+  ~MappedPages() { munmap(bytes.data(), bytes.size()); }
 
   const Bytes bytes;
 };
@@ -56,7 +56,7 @@ class Regions : public testing::TestWithParam<const char*> {
     for (const std::size_t pages : {1, 3, 1000}) {
       for (const std::size_t bad : {std::size_t{0}, pages / 2, pages - 1}) {
         SCOPED_TRACE(testing::Message() << "page " << bad << " of " << pages);
-        const Mapping memory(pages * kPage, PROT_READ | PROT_WRITE);
+        const MappedPages memory(pages * kPage, PROT_READ | PROT_WRITE);
         const Bytes range = memory.bytes.subspan(1, memory.bytes.size() - 2);
         std::byte* page = &memory.bytes[bad * kPage];
         madvise(page, kPage, MADV_DONTDUMP);  // This only splits the mapping.
@@ -159,7 +159,7 @@ TEST_P(Regions, OnePageWithoutTheRightIsRefusedWithoutProc) {
 TEST_P(Regions, AHoleOrAMappingBeyondItsFileIsRefused) {
   const FileDescriptor file(memfd_create("short", MFD_CLOEXEC));
   ASSERT_EQ(ftruncate(file.get(), static_cast<off_t>(500 * kPage)), 0);
-  const Mapping memory(1000 * kPage, PROT_READ | PROT_WRITE, file.get());
+  const MappedPages memory(1000 * kPage, PROT_READ | PROT_WRITE, file.get());
   const Bytes in_file = memory.bytes.first(500 * kPage);
   EXPECT_NO_THROW(registering(in_file)());
   EXPECT_THROW(registering(memory.bytes)(), Error);
@@ -169,7 +169,7 @@ TEST_P(Regions, AHoleOrAMappingBeyondItsFileIsRefused) {
 
 TEST_P(Regions, AHugeOneIsNotMadeResident) {
   constexpr std::size_t kSize = std::size_t{1} << 30;
-  const Mapping memory(kSize, PROT_READ | PROT_WRITE);
+  const MappedPages memory(kSize, PROT_READ | PROT_WRITE);
   madvise(memory.bytes.data(), kSize, MADV_NOHUGEPAGE);
   const MemoryRegion lent(owner.domain, memory.bytes), owned = owner.domain.allocate(kSize);
   EXPECT_LE(resident_pages(memory.bytes).value(), 2U);
@@ -194,12 +194,12 @@ struct DeviceBlock {
   DeviceBlock(const DeviceBlock&) = delete;
   ~DeviceBlock() { give_to_driver({}, false); }
 
-  const Mapping mapping;
+  const MappedPages mapping;
   const Bytes bytes = mapping.bytes.subspan(kSize - reinterpret_cast<std::uintptr_t>(mapping.bytes.data()) % kSize, 8);
 };
 
 TEST_P(Regions, DISABLED_DeviceMemoryIsRefusedInABlockThatWasTheHosts) {
-  const Mapping memory(kPage, PROT_READ | PROT_WRITE);
+  const MappedPages memory(kPage, PROT_READ | PROT_WRITE);
   const MemoryRegion region = owner.domain.allocate(kPage);
   ASSERT_EQ(peer.outcome(peer.endpoint.write(at, region.remote(), memory.bytes)), Errc::ok);
   give_to_driver(memory.bytes, false);

@@ -14,15 +14,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Peer kKeeper = Scene::kKeeper, kPeer = Scene::kPeer;
+constexpr Peer kGuesser = Scene::kKeeper, kGuessed = Scene::kPeer;
 
 class LikelyAdapters : public testing::Test {
  protected:
   LikelyAdapters() {
-    for (const Peer each : {kKeeper, kPeer}) note_adapters({{ip(each, 0), {ip(each, 1)}}});
+    for (const Peer each : {kGuesser, kGuessed}) note_adapters({{ip(each, 0), {ip(each, 1)}}});
   }
   ~LikelyAdapters() override {
-    for (const Peer each : {kKeeper, kPeer}) note_adapters({{ip(each, 0), {}}});
+    for (const Peer each : {kGuesser, kGuessed}) note_adapters({{ip(each, 0), {}}});
   }
 
   static Ip ip(Peer machine, int rail) { return Scene::adapter_of(machine, rail).ip; }
@@ -41,30 +41,30 @@ class LikelyAdapters : public testing::Test {
   }
   void meet_without_first_adapter(Peer machine) {
     scene.network.pass_only([=](const Packet& packet) { return avoids_first_adapter(packet, machine); });
-    Scene::transfer(*scene.keeper, kPeer, *scene.peer);
-    Scene::transfer(*scene.peer, kKeeper, *scene.keeper);
+    Scene::transfer(*scene.keeper, kGuessed, *scene.peer);
+    Scene::transfer(*scene.peer, kGuesser, *scene.keeper);
   }
 
   std::atomic<int> trials = 0, others = 0;
   Scene scene{Ending::restart, 2};
 };
 
-TEST_F(LikelyAdapters, StrangersMeetWhileTheCallersFirstAdapterIsDead) { meet_without_first_adapter(kKeeper); }
+TEST_F(LikelyAdapters, StrangersMeetWhileTheCallersFirstAdapterIsDead) { meet_without_first_adapter(kGuesser); }
 
-TEST_F(LikelyAdapters, StrangersMeetWhileTheFirstAdapterOfTheCalledIsDead) { meet_without_first_adapter(kPeer); }
+TEST_F(LikelyAdapters, StrangersMeetWhileTheFirstAdapterOfTheCalledIsDead) { meet_without_first_adapter(kGuessed); }
 
 TEST_F(LikelyAdapters, APortThatThePeerDoesNotHoldIsSentOnlyTrials) {
   scene.restart_peer();
   scene.network.pass_only([&](const Packet& packet) { return watch(packet) && trials >= 3; });
-  Scene::transfer(*scene.keeper, kPeer, *scene.peer);
+  Scene::transfer(*scene.keeper, kGuessed, *scene.peer);
   EXPECT_GE(trials, 3);
   EXPECT_EQ(others, 0);
 }
 
 TEST_F(LikelyAdapters, AnIntroductionDoesNotFollowThePathThatAnEarlierIncarnationFound) {
   scene.network.pass_only(
-      [](const Packet& packet) { return avoids_first_adapter(packet, kPeer) && holds_no_packet(packet); });
-  scene.peer->endpoint.async_send(kKeeper, 0, {}).detach();
+      [](const Packet& packet) { return avoids_first_adapter(packet, kGuessed) && holds_no_packet(packet); });
+  scene.peer->endpoint.async_send(kGuesser, 0, {}).detach();
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
   while (scene.keeper->endpoint.statistics().paths_changed == 0) {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
@@ -72,8 +72,8 @@ TEST_F(LikelyAdapters, AnIntroductionDoesNotFollowThePathThatAnEarlierIncarnatio
   }
   scene.restart_peer();
   scene.network.pass_only([&](const Packet& packet) { return watch(packet); });
-  scene.keeper->peers.insert(scene.address_of(kPeer), scene.peer->endpoint.incarnation());
-  Scene::transfer(*scene.keeper, kPeer, *scene.peer);
+  scene.keeper->peers.insert(scene.address_of(kGuessed), scene.peer->endpoint.incarnation());
+  Scene::transfer(*scene.keeper, kGuessed, *scene.peer);
   EXPECT_EQ(others, 0);
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Tag kTransfer = 100, kNeverSent = 101;
+constexpr Tag kTransfer = 100, kUnsentTag = 101;
 
 std::string interface_of(const Address& adapter) {
   const std::string text = adapter.to_string();
@@ -73,10 +73,10 @@ void Scene::end_session() {
     return packet.uses_its_path() || keeps_to_default_path(packet);
   };
   // Only a peer that something waits for is watched.
-  keeper->endpoint.async_receive(kPeer, kNeverSent, {}).detach();
+  keeper->endpoint.async_receive(kPeer, kUnsentTag, {}).detach();
   switch (ending_) {
     case Ending::failure:
-      peer->endpoint.async_receive(kKeeper, kNeverSent, {}).detach();
+      peer->endpoint.async_receive(kKeeper, kUnsentTag, {}).detach();
       network.pass_only([](const Packet& packet) { return !is_on(packet.from, kPeer) && !is_on(packet.to, kPeer); });
       await_end_at(*peer, kKeeper);
       await_end_at(*keeper, kPeer);
@@ -96,7 +96,7 @@ void Scene::end_session() {
       break;
     case Ending::suspend:
       network.freeze({adapter_of(kKeeper, 0), adapter_of(kKeeper, 1)});
-      peer->endpoint.async_receive(kKeeper, kNeverSent, {}).detach();
+      peer->endpoint.async_receive(kKeeper, kUnsentTag, {}).detach();
       await_end_at(*peer, kKeeper);
       network.pass_only(finds_no_new_path);
       network.thaw();

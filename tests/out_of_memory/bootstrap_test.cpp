@@ -8,7 +8,7 @@
 namespace sennit::test {
 namespace {
 
-using namespace bootstrap;
+using bootstrap::BootstrapServer, bootstrap::Mailbox, bootstrap::kAnswerTag, bootstrap::kRequestTag;
 using namespace std::chrono_literals;
 
 TEST(OutOfMemory, TheBootstrapServerGoesOnServing) {
@@ -20,7 +20,7 @@ TEST(OutOfMemory, TheBootstrapServerGoesOnServing) {
   Domain domain(fabric);
   const auto ask = [&] {
     auto asker = std::make_unique<Mailbox>(domain, Address{fabric.default_address().ip});
-    asker->expect(std::nullopt, kAnswerTag, max_answer_bytes(2));
+    asker->expect(std::nullopt, kAnswerTag, bootstrap::max_answer_bytes(2));
     asker->send(server.address(), kRequestTag,
                 encode(bootstrap::Request{.kind = bootstrap::Request::Kind::refresh, .reply_to = asker->address()}));
     return asker;

@@ -13,7 +13,7 @@
 namespace sennit::test {
 namespace {
 
-constexpr int kRanks = 3;
+constexpr int kRecoveringRanks = 3;
 
 Job join_surviving(const Team& team, const Settings& settings) {
   ManualLaunch launch{team.rank(), team.size(), [&](const Address& root) { team.all_gather(root); }};
@@ -28,7 +28,7 @@ std::size_t go_on_to_the_end(Job& job, long allocations) {
     try {
       lost += job.recover({.wait_for_replacements = {}}).lost.size();
       allocations_left = 0;
-      EXPECT_EQ(job.world().all_reduce(1), kRanks - 1);
+      EXPECT_EQ(job.world().all_reduce(1), kRecoveringRanks - 1);
       job.finish();
       return lost;
     } catch (const std::bad_alloc&) {
@@ -43,12 +43,12 @@ std::size_t go_on_to_the_end(Job& job, long allocations) {
 TEST(OneRankOutOfMemory, StillLearnsWhomARecoveryHasLost) {
   Settings settings = private_settings("udp");
   settings.log = LogLevel::off;
-  Team::run(kRanks, [&](const Team& team) {
+  Team::run(kRecoveringRanks, [&](const Team& team) {
     spares_other_threads = counts_on_this_thread = true;
     for (long allocations = 1; !testing::Test::HasFailure(); ++allocations) {
       std::optional<Job> job = join_surviving(team, settings);
       team.barrier();
-      if (team.rank() == kRanks - 1) {
+      if (team.rank() == kRecoveringRanks - 1) {
         job->revoke();
         job.reset();
       }
@@ -64,7 +64,7 @@ TEST(OneRankOutOfMemory, StillLearnsWhomARecoveryHasLost) {
 void starve_a_monitor(const char* providers) {
   Settings settings = private_settings(providers);
   settings.log = LogLevel::off;
-  Team::run(kRanks, [&](const Team& team) {
+  Team::run(kRecoveringRanks, [&](const Team& team) {
     Job job = join_surviving(team, settings);
     team.barrier();
     if (team.rank() != 1) {

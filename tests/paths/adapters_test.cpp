@@ -33,7 +33,7 @@ TEST(AdapterPairs, OneAdapterIsPairedWithEachOfTwo) {
 }
 
 /// A sender that keeps a fixed amount in flight over two links, of which the slower then holds the queue.
-class TwoLinks : public testing::Test {
+class TwoLinks : public ::testing::Test {
  protected:
   /// Returns the share of the bytes that the second link was given.
   double run(Duration length) {

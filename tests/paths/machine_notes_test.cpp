@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using Turn = MachineNotes::Turn;
 
-class Neighbours : public testing::Test {
+class Neighbours : public ::testing::Test {
  protected:
   std::vector<std::uint64_t> words = std::vector<std::uint64_t>(MachineNotes::kSharedWords);
   MachineNotes first{[this] { return std::span(words); }}, second{[this] { return std::span(words); }};

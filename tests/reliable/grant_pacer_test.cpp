@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kPacket = 1000;
+constexpr std::size_t kPacedPacket = 1000;
 
 class MachinePacer : public testing::Test {
  protected:
@@ -26,7 +26,7 @@ class MachinePacer : public testing::Test {
   }
   /// The bytes that each of so many new processes grants in `time`.
   std::vector<double> compete(std::size_t processes, Duration time) {
-    std::vector<GrantPacer> pacers(processes, GrantPacer(clocks_, kPacket));
+    std::vector<GrantPacer> pacers(processes, GrantPacer(clocks_, kPacedPacket));
     std::vector<double> bytes(processes);
     for (const Time end = now_ + time; now_ < end; now_ += 2us) {
       for (std::size_t i = 0; i < processes; ++i) bytes[i] += static_cast<double>(grant(pacers[i], now_));
@@ -44,7 +44,7 @@ class MachinePacer : public testing::Test {
   }
 
   std::array<link::GrantClock, 4> clocks_{};
-  GrantPacer observer_{clocks_, kPacket};
+  GrantPacer observer_{clocks_, kPacedPacket};
   Time now_{100s};
 };
 
@@ -66,7 +66,8 @@ TEST_F(MachinePacer, TheLossesOfAnOutageStopNobodyForLong) {
 }
 
 TEST_F(MachinePacer, NoGapThatAPeerClaimsOverflowsTheDebt) {
-  for (const std::size_t missing : {SIZE_MAX / kPacket, SIZE_MAX / kPacket / 3, SIZE_MAX / kPacket / 3}) {
+  for (const std::size_t missing :
+       {SIZE_MAX / kPacedPacket, SIZE_MAX / kPacedPacket / 3, SIZE_MAX / kPacedPacket / 3}) {
     observer_.on_arrival({.packets = 1, .missing = missing, .path_rtt = 50us}, false, 0, now_, now_);
     EXPECT_GT(clocks_[0].debt.get(), 0);
   }
@@ -96,7 +97,7 @@ TEST_F(MachinePacer, PacketsThatAreSecondsLateDoNotStopTheGrants) {
 }
 
 TEST_F(MachinePacer, TicketsForDistantSendersDoNotDelayNearOnes) {
-  GrantPacer far(clocks_, kPacket), near(clocks_, kPacket);
+  GrantPacer far(clocks_, kPacedPacket), near(clocks_, kPacedPacket);
   EXPECT_NE(grant(far, now_, Distance::world), 0U);
   EXPECT_NE(grant(near, now_), 0U);
 }
@@ -108,7 +109,7 @@ TEST_F(MachinePacer, ThreadsThatRaceGrantNoMoreThanTheRate) {
   std::vector<std::thread> threads(4);
   for (std::thread& thread : threads) {
     thread = std::thread([&] {
-      GrantPacer pacer(clocks_, kPacket);
+      GrantPacer pacer(clocks_, kPacedPacket);
       for (int at = 0; at < 100'000; at = ++microseconds) total += grant(pacer, now_ + at * 1us);
     });
   }

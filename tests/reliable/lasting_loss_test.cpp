@@ -10,20 +10,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kPacket = 1400;
+constexpr std::size_t kCountedPacket = 1400;
 
 /// The mean window in packets over 400 windows, each of which takes a `round`. Every packet is late by `delay`, and 30%
 /// are lost.
 double mean_window(Duration round, Duration delay) {
   constexpr int kRounds = 400;
-  CongestionControl control(kPacket, 1 << 20);
+  CongestionControl control(kCountedPacket, 1 << 20);
   Random random(1);
   CongestionSample sample{
-      .packets = 1, .new_bytes = kPacket, .leading = 1, .queueing_delay = delay, .filled_gap = true};
+      .packets = 1, .new_bytes = kCountedPacket, .leading = 1, .queueing_delay = delay, .filled_gap = true};
   bool suspects_overflow = false;
   double sent = 0;
   for (int i = 0; i < kRounds; ++i) {
-    for (std::size_t left = control.cwnd().window() / kPacket; left != 0; --left, ++sent) {
+    for (std::size_t left = control.cwnd().window() / kCountedPacket; left != 0; --left, ++sent) {
       if (random.chance(0.3)) {
         sample.longest_gap = ++sample.missing;
         continue;
@@ -45,7 +45,7 @@ TEST(LastingLoss, ALongQueueDoesAtAnyRate) { EXPECT_LT(mean_window(25ms, 20ms), 
 /// The least and the last estimate of random loss in the second of two seconds in which a quarter is lost. Each
 /// millisecond brings a run, whose wait is given by its number.
 std::pair<double, double> estimates(const std::function<Duration(int)>& wait_of) {
-  CongestionControl control(kPacket, 1 << 20);
+  CongestionControl control(kCountedPacket, 1 << 20);
   bool suspects_overflow = false;
   double least = 1;
   for (int run = 0; run < 2000; ++run) {

@@ -5,7 +5,7 @@
 namespace sennit::reliable::testing {
 namespace {
 
-constexpr std::size_t kLargestThatPasses = 300;
+constexpr std::size_t kLargestOnTime = 300;
 constexpr std::uint64_t kMuch = 4 << 20;
 
 struct LatePacket : ::testing::Test {
@@ -18,7 +18,7 @@ struct LatePacket : ::testing::Test {
   /// From now on the n-th large packet takes `delay(n)`, or is lost.
   void narrow(std::function<std::optional<Duration>(int)> delay) {
     wire.state = [delay, count = 0](const Side&, Packet& packet) mutable {
-      return packet.size() <= kLargestThatPasses ? 20us : delay(count++);
+      return packet.size() <= kLargestOnTime ? 20us : delay(count++);
     };
   }
 

@@ -3,13 +3,13 @@
 namespace sennit::reliable::testing {
 namespace {
 
-constexpr std::uint64_t kBytes = 20 << 20;
+constexpr std::uint64_t kTransferBytes = 20 << 20;
 
 /// The parameter says whether to encrypt.
 struct LongLossyPath : ::testing::TestWithParam<bool> {
   void transfer() {
-    a.send_to(b, kBytes);
-    ASSERT_TRUE(wire.run(a, b, 20s, [&] { return b.received == kBytes; }));
+    a.send_to(b, kTransferBytes);
+    ASSERT_TRUE(wire.run(a, b, 20s, [&] { return b.received == kTransferBytes; }));
   }
 
   Side a{1, "a", "key", GetParam()}, b{2, "b", "key", GetParam()};
@@ -39,8 +39,8 @@ TEST_P(LongLossyPath, RealLossesUndoWhatOneLatePacketTaught) {
   wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(200us); };
   const auto time_to_send = [&] {
     const Time began = wire.now;
-    const std::uint64_t goal = b.received + kBytes / 4;
-    a.send_to(b, kBytes / 4);
+    const std::uint64_t goal = b.received + kTransferBytes / 4;
+    a.send_to(b, kTransferBytes / 4);
     EXPECT_TRUE(wire.run(a, b, 60s, [&] { return b.received == goal; }));
     return (wire.now - began) / 1us;
   };

@@ -7,12 +7,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kPacket = 1000, kWindow = 60 * kPacket;
+constexpr std::size_t kGrantedPacket = 1000, kWindow = 60 * kGrantedPacket;
 constexpr wire::Offset kFar = 1 << 30;
 
 TEST(ReceiverCredit, ASenderThatTricklesAndKeepsStallingDoesNotHoldTheOthersUp) {
-  CongestionWindow cwnd(kPacket, kWindow);
-  GrantScheduler grants(cwnd, kPacket);
+  CongestionWindow cwnd(kGrantedPacket, kWindow);
+  GrantScheduler grants(cwnd, kGrantedPacket);
   Credit slow{.demand = kFar, .ceiling = kFar}, sound = slow;
   Time now{100s};
   grants.update(slow);
@@ -34,8 +34,8 @@ TEST(ReceiverCredit, ASenderThatTricklesAndKeepsStallingDoesNotHoldTheOthersUp) 
 
 TEST(ReceiverCredit, AnOverloadPostponesTheWriteOffOnlyIfRoundTripsAreLong) {
   const auto is_granted_after_a_second = [](Duration round_trip) {
-    CongestionWindow cwnd(kPacket, kWindow);
-    GrantScheduler grants(cwnd, kPacket);
+    CongestionWindow cwnd(kGrantedPacket, kWindow);
+    GrantScheduler grants(cwnd, kGrantedPacket);
     Credit slow{.demand = kFar, .ceiling = kFar}, sound = slow;
     grants.set_overloaded(true, round_trip);
     grants.update(slow);

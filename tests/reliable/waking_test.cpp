@@ -5,8 +5,8 @@
 namespace sennit::reliable::testing {
 namespace {
 
-constexpr std::size_t kLargestThatPasses = 300, kAnySize = 1 << 16;
-constexpr std::uint64_t kMuch = 4 << 20;
+constexpr std::size_t kLargestLetThrough = 300, kAnySize = 1 << 16;
+constexpr std::uint64_t kBacklog = 4 << 20;
 
 struct Waking : ::testing::Test {
   void open_session() {
@@ -32,11 +32,11 @@ struct Waking : ::testing::Test {
 
   /// What `a` waits for is behind large packets of `b`'s, and nothing of its own is stuck.
   void expect_failure_for_stuck_answer() {
-    schedule(3500ms, 1h, 0s, kLargestThatPasses);
+    schedule(3500ms, 1h, 0s, kLargestLetThrough);
     a.send_to(b, 10);
     a.waiting = true;
     EXPECT_FALSE(fails_within(3510ms));
-    b.send_to(a, kMuch);
+    b.send_to(a, kBacklog);
     EXPECT_TRUE(fails_within(10s - 3510ms));
   }
 
@@ -46,15 +46,15 @@ struct Waking : ::testing::Test {
 
 TEST_F(Waking, APeerThatWakesBrieflyDoesNotRestartTheDeadlineOfDroppedData) {
   open_session();
-  schedule(4500ms, 40ms, 1h, kLargestThatPasses);
-  a.send_to(b, kMuch);
+  schedule(4500ms, 40ms, 1h, kLargestLetThrough);
+  a.send_to(b, kBacklog);
   EXPECT_TRUE(fails_within(10s));
 }
 
 TEST_F(Waking, APeerThatWakesForLessThanAnRttDoesNotRestartTheDeadline) {
   open_session();
-  schedule(4500ms, 30us, 1h, kLargestThatPasses);
-  a.send_to(b, kMuch);
+  schedule(4500ms, 30us, 1h, kLargestLetThrough);
+  a.send_to(b, kBacklog);
   EXPECT_TRUE(fails_within(10s));
 }
 
@@ -63,7 +63,7 @@ TEST_F(Waking, TwoShortPausesWithABriefWakingBetweenFailNothingOnAGoodPath) {
   schedule(4900ms, 40ms, 4900ms, kAnySize);
   a.send_to(b, 100);
   EXPECT_FALSE(fails_within(4950ms));
-  a.send_to(b, kMuch);
+  a.send_to(b, kBacklog);
   EXPECT_FALSE(fails_within(15s));
 }
 
@@ -81,9 +81,9 @@ TEST_F(Waking, APeerThatWakesDuringTheHandshakeAndWhoseLargePacketsAreDroppedFai
 TEST_F(Waking, APeerThatStartsLateDoesNotRestartTheDeadlineOfDroppedData) {
   Side late{2, "late"};
   wire.state = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {
-    return wire.now < born || packet.size() > kLargestThatPasses ? std::nullopt : std::optional<Duration>(20us);
+    return wire.now < born || packet.size() > kLargestLetThrough ? std::nullopt : std::optional<Duration>(20us);
   };
-  a.send_to(late, kMuch);
+  a.send_to(late, kBacklog);
   EXPECT_TRUE(wire.run(a, late, 10s, [&] { return !a.endings.empty(); }));
 }
 

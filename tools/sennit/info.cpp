@@ -58,7 +58,7 @@ void print_text(const Json& report) {
   for (const auto& [name, help] : report["counters"].items()) fmt::print("  {:32} {}\n", name, help.get<std::string>());
 }
 
-void define(CLI::App& command) {
+void define_info(CLI::App& command) {
   const CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
   command.callback([as_json] {
     const Fabric fabric;
@@ -68,7 +68,7 @@ void define(CLI::App& command) {
   });
 }
 
-const Command kInfo("info", "Show the providers, limits, settings and counters", define);
+const Command kInfo("info", "Show the providers, limits, settings and counters", define_info);
 
 }  // namespace
 }  // namespace sennit::tool

@@ -40,7 +40,7 @@ std::string heading_of(pid_t process) {
   return fmt::format("process {} ({}), {} kB resident\n", process, name, kilobytes);
 }
 
-void define(CLI::App& command) {
+void define_stat(CLI::App& command) {
   const CLI::Option* pid = command.add_option("pid")->type_name("INT")->description("A process of yours")->required();
   CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
   const CLI::Option* as_metrics =
@@ -57,7 +57,7 @@ void define(CLI::App& command) {
   });
 }
 
-const Command kStat("stat", "Look into a running process: traffic, losses, and what it waits for", define);
+const Command kStat("stat", "Look into a running process: traffic, losses, and what it waits for", define_stat);
 
 }  // namespace
 }  // namespace sennit::tool

@@ -52,7 +52,7 @@ struct Accumulate {
   static inline decltype(&repaired) original;
 };
 
-bool is_predefined(Datatype type) {
+bool is_named_type(Datatype type) {
   int unused = 0, combiner = 0;
   mpi().PMPI_Type_get_envelope(type, &unused, &unused, &unused, &combiner);
   return combiner == kNamedCombiner;
@@ -68,7 +68,7 @@ struct GetAccumulate {
     const AwaitedRanks awaited(window, target);
     SendingReads::note(window, target);
     return with_true_lower_bound(type, [&](Datatype bounded) {
-      if (!is_predefined(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
+      if (!is_named_type(bounded) && !fits_one_fragment(op == mpi().no_op ? 0 : count, bounded)) {
         return refuse_call(
             "Open MPI 4 would corrupt the target of so large an MPI_Get_accumulate with a derived datatype. Raise "
             "`--mca osc_pt2pt_buffer_size` above the size of the data and of the datatype's description.");

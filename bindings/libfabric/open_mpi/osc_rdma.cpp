@@ -93,7 +93,7 @@ ssize_t write(Endpoint& endpoint, const void* start, std::size_t size, void* des
 
 /// `Request` is empty, or a pointer for the call that returns one.
 template <class... Request>
-struct Accumulate {
+struct RdmaAccumulate {
   static int repaired(const void* origin, int origin_count, Datatype origin_type, int target, Offset at, int count,
                       Datatype type, void* op, void* window, Request... request) {
     static const void* const sum = find_in_mpi("ompi_mpi_op_sum");
@@ -131,8 +131,8 @@ struct Accumulate {
 
 void repair_osc_rdma(void** first) {
   constexpr std::size_t kSlots = 29;  // `ompi_osc_base_module_t`.
-  install_for<Accumulate<>>("ompi_osc_rdma_accumulate", {first, kSlots});
-  install_for<Accumulate<void*>>("ompi_osc_rdma_raccumulate", {first, kSlots});
+  install_for<RdmaAccumulate<>>("ompi_osc_rdma_accumulate", {first, kSlots});
+  install_for<RdmaAccumulate<void*>>("ompi_osc_rdma_raccumulate", {first, kSlots});
 }
 
 void watch_for_accumulates(fid_ep& endpoint) {

@@ -11,14 +11,14 @@ namespace sennit::plugin::open_mpi {
 namespace {
 
 std::atomic<bool> has_lost_access = false;
-std::mutex mutex;
+std::mutex epochs_mutex;
 /// Never destroyed: the program's exit handlers may still use its windows.
 auto& lost_targets = *new std::set<int>;
 
 /// Any member may hold the lock or the address of another. One whose rank is not known may be the lost one.
 bool has_lost_target(MpiWindow window) {
   const std::vector<int> members = members_in_world(window);
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(epochs_mutex);
   return lost_targets.contains(-1) ||
          std::ranges::any_of(members, [](int rank) { return rank < 0 || lost_targets.contains(rank); });
 }
@@ -47,7 +47,7 @@ struct CheckedRequest {
 };
 
 /// MPI_Win_start spins on its own memory until its targets have posted.
-struct Start {
+struct StartEpoch {
   static int repaired(MpiGroup group, int assertions, MpiWindow window) {
     const AwaitedRanks awaited(group);
     return original(group, assertions, window);
@@ -58,7 +58,7 @@ struct Start {
 }  // namespace
 
 void note_lost_access(std::optional<int> rank) {
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(epochs_mutex);
   lost_targets.insert(rank.value_or(-1));
   has_lost_access = true;
 }
@@ -76,7 +76,7 @@ void repair_epochs_of_osc_rdma(void** first) {
   install_for<Checked<struct Local>>("ompi_osc_rdma_flush_local_all", table);
   install_for<CheckedRequest<const void*, int, void*, void*, int, void*, int, std::ptrdiff_t, int, void*, void*>>(
       "ompi_osc_rdma_rget_accumulate", table);
-  install_for<Start>("ompi_osc_rdma_start_atomic", table);
+  install_for<StartEpoch>("ompi_osc_rdma_start_atomic", table);
   install_for<Epoch<struct Exposure>::Begin>("ompi_osc_rdma_post_atomic", table);
   install_for<Epoch<struct Exposure>::End>("ompi_osc_rdma_wait_atomic", table);
   call_mpi("opal_progress_register_lp", &AwaitedRanks::look);

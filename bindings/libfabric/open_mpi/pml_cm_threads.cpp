@@ -25,7 +25,7 @@ using Start = Locked<struct Starting, std::size_t, void*>;
 /// Frees a request, as MPI_Wait and MPI_Test do too. If the thread that polls has not finished with it, both may put it
 /// on the free list, and two later calls then share it. `Kind` is that of sends or of receives.
 template <class Kind>
-using Free = Locked<Kind, void*>;
+using LockedFree = Locked<Kind, void*>;
 
 /// A call that makes a request. MPI starts and frees that by pointers in the request, and not by the table.
 /// MPI_Issend needs the lock for the reason that MPI_Ssend does, and MPI_Ibsend for that of MPI_Bsend.
@@ -40,7 +40,7 @@ struct MakeRequest {
     // A request from the free list may have been repaired before.
     if (void** const start = std::find(*request, end, reinterpret_cast<void*>(Start::original)); start != end) {
       install<Start>(start[0]);
-      install<Free<Kind>>(start[1]);
+      install<LockedFree<Kind>>(start[1]);
     }
     return 0;
   }
@@ -48,7 +48,7 @@ struct MakeRequest {
 };
 
 template <class Call>
-using MakeSend = MakeRequest<Call, struct Sending, const void*, std::size_t, Datatype, int, int, int, void*>;
+using LockedMakeSend = MakeRequest<Call, struct Sending, const void*, std::size_t, Datatype, int, int, int, void*>;
 
 template <class Call, class... Source>
 using MakeReceive = MakeRequest<Call, struct Receiving, void*, std::size_t, Datatype, Source...>;
@@ -79,8 +79,8 @@ void lock_requests(void** table) {
   install<MakeReceive<struct Persistent, int, int, void*>>(table[kRecvInitSlot]);
   install<MakeReceive<struct Immediate, int, int, void*>>(table[kIrecvSlot]);
   install<MakeReceive<struct Matched, void*>>(table[kImrecvSlot]);
-  install<MakeSend<struct Persistent>>(table[kSendInitSlot]);
-  install<MakeSend<struct Immediate>>(table[kIsendSlot]);
+  install<LockedMakeSend<struct Persistent>>(table[kSendInitSlot]);
+  install<LockedMakeSend<struct Immediate>>(table[kIsendSlot]);
   install<LockedSend>(table[kSendSlot]);
   install<Start>(table[kStartSlot]);
 }

@@ -16,7 +16,7 @@ constexpr pmix_key_t kRootKey = "sennit.root";
 constexpr pmix_key_t kSizeKey = PMIX_JOB_SIZE;
 constexpr pmix_key_t kHostsKey = PMIX_NODE_LIST;
 constexpr int kGetTimeoutSeconds = 2;
-constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr Duration kPauseBetweenGets = std::chrono::milliseconds(50);
 
 struct FreeValue {
   void operator()(pmix_value_t* value) const {
@@ -117,7 +117,7 @@ Address Pmix::await_root(const JoinWait& wait) const {
     const auto value = client_->get(0, kRootKey, PMIX_STRING);
     if (const auto root = value ? Address::parse(value->data.string) : std::nullopt) return *root;
     wait.still_waiting("rank 0 to start", rank() == 1 ? LogLevel::warn : LogLevel::info);
-    std::this_thread::sleep_for(kRetryPause);
+    std::this_thread::sleep_for(kPauseBetweenGets);
   } while (now() < wait.deadline());
   throw Error(Errc::timed_out, "cannot join the job: rank 0 never arrived");
 }

@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr Duration kLinger = std::chrono::seconds(1);
+constexpr Duration kClaimLinger = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -26,7 +26,7 @@ bool answers(Domain& domain, const Address& own, const Address& other, const Joi
     endpoint.abort();
     throw;
   }
-  endpoint.close(kLinger);
+  endpoint.close(kClaimLinger);
   return answer->status.ok() || answer->status == Errc::bad_key;
 }
 

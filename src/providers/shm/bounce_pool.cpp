@@ -9,7 +9,7 @@ namespace sennit::shm {
 namespace {
 
 // As many lines as a core can have on their way at once. More would delay the next look at the rings.
-constexpr std::size_t kSliceBytes = 16 * kCacheLine;
+constexpr std::size_t kPrefetchBytes = 16 * kCacheLine;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ void BouncePool::prefetch_slice() {
   SENNIT_ASSERT(returned_.front()->holder == nullptr);
   Block& block = *returned_.front();
   const std::byte* start = memory_.as<std::byte>() + offset_of(block);
-  const std::size_t end = std::min(block.prefetched + kSliceBytes, block.written);
+  const std::size_t end = std::min(block.prefetched + kPrefetchBytes, block.written);
   for (; block.prefetched < end; block.prefetched += kCacheLine) prefetch_for_write(start + block.prefetched);
   if (end < block.written) return;
   block.written = block.prefetched = 0;

@@ -53,10 +53,6 @@ int read_option(int descriptor, int level, int name) {
   return ::getsockopt(descriptor, level, name, &value, &size) == 0 ? value : 0;
 }
 
-bool set_option(int descriptor, int level, int name, int value) {
-  return ::setsockopt(descriptor, level, name, &value, sizeof value) == 0;
-}
-
 /// Opens a UDP socket whose packets are ECN-capable, so that a switch may mark them where it would have dropped them.
 FileDescriptor open_socket(const Address& local) {
   FileDescriptor socket = FileDescriptor::not_inherited(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <optional>
 
 #include "base/file_descriptor.hpp"
@@ -14,6 +16,10 @@ inline constexpr std::size_t kLargestArrival = 64 << 10;
 
 /// What IP and UDP take of the MTU.
 inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
+
+inline bool set_option(int socket, int level, int name, int value = 1) {
+  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
 
 /// A bound kernel UDP socket that never blocks and never fragments, and what the kernel granted it. Packets go in and
 /// out by `syscall`: the C library's wrappers are cancellation points, which costs 2% of a small message's latency.

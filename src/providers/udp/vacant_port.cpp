@@ -9,15 +9,12 @@
 #include <string>
 
 #include "base/socket_address.hpp"
+#include "providers/udp/socket.hpp"
 
 namespace sennit::udp {
 namespace {
 
 constexpr std::size_t kIpv4Offset = 12;
-
-bool set_option(int socket, int level, int name, int value = 1) {
-  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
-}
 
 bool bind_to(int socket, const Address& address) {
   const SocketAddress local = SocketAddress::from(address);

@@ -8,9 +8,9 @@ namespace {
 // Packets that took this much longer than they could have met a queue.
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 // Hundreds of times what a fast port's queue holds. See journal/collapse.md.
-constexpr Duration kLongQueue = std::chrono::milliseconds(50);
+constexpr Duration kCollapsedQueue = std::chrono::milliseconds(50);
 // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
-constexpr Duration kLongFullQueue = kLongQueue / 10;
+constexpr Duration kLongFullQueue = kCollapsedQueue / 10;
 constexpr int kJittersInRtt = 4;  // On a long path, so small a part of the round trip need be no queue of ours.
 constexpr double kRunsRemembered = 16;
 // A sender that loses its core makes a whole burst late. As in CoDel (RFC 8289), a queue stands if it lasts this long.
@@ -60,8 +60,8 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   cwnd_.on_arrival(sample.local);
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
   cwnd_.on_loss(sample.missing);
-  if (waited > kLongQueue) cwnd_.on_long_queue(sample.new_bytes);
-  saw_overload_ |= waited > (sample.missing != 0 ? kLongFullQueue : kLongQueue);
+  if (waited > kCollapsedQueue) cwnd_.on_long_queue(sample.new_bytes);
+  saw_overload_ |= waited > (sample.missing != 0 ? kLongFullQueue : kCollapsedQueue);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue =
       met_queue || (sample.met_common_queue && !is_jitter) || (incast && !sample.queueing_delay);

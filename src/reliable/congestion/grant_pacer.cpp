@@ -20,7 +20,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kInitialWindowNearby = 16'000;
 constexpr Duration kNearby = 500us;
 constexpr double kMostWindow = 1 << 30;
-constexpr double kLeastPackets = 1.0 / 8;
+constexpr double kLeastPacedPackets = 1.0 / 8;
 constexpr double kSmallWindowPackets = 32;
 // A ticket is an eighth of the window, within these bounds in packets. The last is a whole offloaded burst.
 constexpr double kTicketsInWindow = 8, kLeastTicket = 2, kMostSharedTicket = 11, kMostTicket = 44;
@@ -197,7 +197,7 @@ void GrantPacer::reduce(GrantClock& clock, Time arrived, Time now) const {
   const double window = window_of(clock);
   clock.reduced_from.set(window);
   StandingQueue(clock.standing_queue).give_up();
-  clock.window.set(std::max(window * kReduction, kLeastPackets * packet_));
+  clock.window.set(std::max(window * kReduction, kLeastPacedPackets * packet_));
 }
 
 void GrantPacer::grow(GrantClock& clock, std::size_t bytes, Time arrived) const {

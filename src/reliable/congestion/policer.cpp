@@ -12,7 +12,7 @@ constexpr std::uint64_t kPacketsInInterval = 1024, kPacketsInLongInterval = 128;
 constexpr Duration kLongInterval = std::chrono::milliseconds(20);
 // A longer silence is a pause or an outage, and says nothing about a rate.
 constexpr Duration kLongestGap = std::chrono::milliseconds(10);
-constexpr int kRoundTripsInInterval = 4;
+constexpr int kRoundTripsInSample = 4;
 constexpr double kHeavyLoss = 0.08, kLightLoss = kHeavyLoss / 4;
 constexpr double kTrialRate = 7.0 / 8, kLimitGrowth = 33.0 / 32, kHighestLimit = 2;
 constexpr std::uint32_t kIntervalsBeforeTrial = 4, kMostFailedTrials = 5;
@@ -40,7 +40,7 @@ bool Policer::on_arrival(const CongestionSample& sample, bool met_queue, Time ar
                             static_cast<double>(state_.lost.get()) > kLightLoss * kPacketsInInterval;
   if (!is_over_rate && sent < (arrived - began < kLongInterval ? kPacketsInInterval : kPacketsInLongInterval))
     return false;
-  if (arrived - began <= kRoundTripsInInterval * sample.path_rtt || !state_.began_at.replace(began, arrived))
+  if (arrived - began <= kRoundTripsInSample * sample.path_rtt || !state_.began_at.replace(began, arrived))
     return false;
 
   // Goodput is measured over all the lossy intervals in a row, since repairs come in later ones than their gaps.

@@ -9,7 +9,9 @@
 namespace sennit::wire {
 namespace {
 
-unsigned char* raw(const std::byte* bytes) { return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes)); }
+unsigned char* as_chars(const std::byte* bytes) {
+  return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes));
+}
 
 void require(bool worked) {
   if (!worked) throw Error(Errc::system, "OpenSSL cannot do AES-256-GCM; check its configuration");
@@ -25,7 +27,7 @@ class OpenSslGcm final : public AesGcm {
   }
 
   void set_key(const Key& key) override {
-    require(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, raw(key.data()), nullptr, -1) == 1);
+    require(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, as_chars(key.data()), nullptr, -1) == 1);
   }
 
   Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) override {
@@ -38,7 +40,7 @@ class OpenSslGcm final : public AesGcm {
 
   bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) override {
     transform(false, number, associated, text);
-    return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_GCM_SET_TAG, sizeof tag, raw(tag.data())) == 1 && finish();
+    return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_GCM_SET_TAG, sizeof tag, as_chars(tag.data())) == 1 && finish();
   }
 
  private:
@@ -46,10 +48,10 @@ class OpenSslGcm final : public AesGcm {
     const std::array nonce = nonce_of(number);
     EVP_CIPHER_CTX* context = context_.get();
     int written = 0;
-    require(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, raw(nonce.data()), encrypting ? 1 : 0) == 1 &&
-            EVP_CipherUpdate(context, nullptr, &written, raw(associated.data()), Associated::extent) == 1 &&
-            EVP_CipherUpdate(context, raw(text.data()), &written, raw(text.data()), static_cast<int>(text.size())) ==
-                1);
+    require(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, as_chars(nonce.data()), encrypting ? 1 : 0) == 1 &&
+            EVP_CipherUpdate(context, nullptr, &written, as_chars(associated.data()), Associated::extent) == 1 &&
+            EVP_CipherUpdate(context, as_chars(text.data()), &written, as_chars(text.data()),
+                             static_cast<int>(text.size())) == 1);
   }
 
   bool finish() {

@@ -8,7 +8,7 @@ namespace {
 constexpr int kMostCounting = 6;
 /// A cell keeps its pages for good, so only the first of every so many plots gets huge writes.
 constexpr std::size_t kPlotsToAHugeCell = 5;
-constexpr std::uint64_t kHugeOneIn = 200;
+constexpr std::uint64_t kHugeAccessOneIn = 200;
 constexpr std::array<std::uint64_t, kSharedCounters> kOnes = {1, 1, 1, 1};
 
 }  // namespace
@@ -51,7 +51,7 @@ bool Accessor::advance(std::uint8_t cell) {
     round.read_at_once = shop_.prng.one_in(3);
     const bool roomy = cell == 0 && contact_.plot % kPlotsToAHugeCell == 0;
     // The first is always huge, or a short run on a slow machine might have none.
-    const std::uint64_t odds = round.stamp.size == 0 ? 1 : kHugeOneIn;
+    const std::uint64_t odds = round.stamp.size == 0 ? 1 : kHugeAccessOneIn;
     const std::uint32_t size = roomy ? shop_.draw_any_size(odds) : shop_.draw_size(kLargePayload);
     round.stamp = {shop_.incarnation(), 0, ++writes_, size, cell};
   }

@@ -6,11 +6,11 @@ namespace {
 
 using testing::HasSubstr;
 
-const std::string kRanks = "export MASTER_ADDR=$host GO_FILE=$dir/go WORLD_SIZE=2\n";
+const std::string kRankProgram = "export MASTER_ADDR=$host GO_FILE=$dir/go WORLD_SIZE=2\n";
 
 TEST(Joining, ASecondClaimantOfARunningRankIsRefusedAndTheJobGoesOn) {
   for (const std::string providers : {"shm,udp", "udp"}) {
-    const ShellResult result = job_script(kRanks + "export SENNIT_PROVIDERS=" + providers + R"(
+    const ShellResult result = job_script(kRankProgram + "export SENNIT_PROVIDERS=" + providers + R"(
         RANK=0 job_rank pause 2>$dir/said & started
         RANK=1 job_rank pause & started
         until grep -qs joined $dir/said; do sleep 0.05; done
@@ -21,7 +21,7 @@ TEST(Joining, ASecondClaimantOfARunningRankIsRefusedAndTheJobGoesOn) {
 }
 
 TEST(Joining, ARankThatIsPausedBrieflyKeepsItsPlace) {
-  const ShellResult result = job_script(kRanks + R"(
+  const ShellResult result = job_script(kRankProgram + R"(
       RANK=0 job_rank pause 2>$dir/said & started
       RANK=1 job_rank pause & holder=$!; started
       until grep -qs joined $dir/said; do sleep 0.05; done
@@ -32,7 +32,7 @@ TEST(Joining, ARankThatIsPausedBrieflyKeepsItsPlace) {
 }
 
 TEST(Joining, OfTwoClaimantsBeforeTheStartOneIsRefused) {
-  const ShellResult result = job_script(kRanks + R"(
+  const ShellResult result = job_script(kRankProgram + R"(
       export WORLD_SIZE=3
       RANK=0 job_rank ring & started
       for copy in 1 2; do RANK=1 job_rank ring 2>>$dir/said & done
@@ -43,7 +43,7 @@ TEST(Joining, OfTwoClaimantsBeforeTheStartOneIsRefused) {
 }
 
 TEST(Joining, ASlowJoinSaysWhatItWaitsFor) {
-  const ShellResult result = job_script(kRanks + R"(
+  const ShellResult result = job_script(kRankProgram + R"(
       RANK=0 job_rank ring 2>$dir/server & started
       MASTER_PORT=1234 RANK=1 job_rank ring 2>$dir/lost & lost=$!
       until grep -qs waited $dir/server && grep -qs waited $dir/lost; do sleep 0.1; done

@@ -42,7 +42,7 @@ TEST(OtherJobs, AScriptMayRunOneProgramTwiceUnderTorchrunVariables) {
   EXPECT_EQ(occurrences(result, "ok "), 4) << result;
 }
 
-constexpr const char* kLab = R"script(
+constexpr const char* kOtherJobsLab = R"script(
   touch $dir/log
   launch() { $lab on $1 timeout 100 sennit run -n 6 --nodes 3 --node-rank "${@:2}" >>$dir/log 2>&1 & }
   await() { until (($(grep -c "$1" $dir/log) >= ${2:-1})); do sleep 0.05; done; }
@@ -51,7 +51,7 @@ constexpr const char* kLab = R"script(
 TEST(OtherJobs, AJobThatAwaitsReplacementsForAMachineDoesNotTakeTheRanksOfAnotherThatStartsThere) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const Netlab lab(5);
-  const ShellResult result = job_script(lab.preamble() + kLab + R"(
+  const ShellResult result = job_script(lab.preamble() + kOtherJobsLab + R"(
     for node in 0 1 2; do VICTIMS='0 1' launch $node $node --root h0:7000 -- surviving_rank; ((node)) || first=$!; done
     wait $first
     node=0
@@ -66,7 +66,7 @@ TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
   if (shell("command -v nft").status != 0) GTEST_SKIP() << "needs nft";
   const Netlab lab(3);
   // Ranks 2 and 3 stop themselves. Whichever has the contact point stays so, until the other has been replaced.
-  const ShellResult result = job_script(lab.preamble() + kLab + R"script(
+  const ShellResult result = job_script(lab.preamble() + kOtherJobsLab + R"script(
     export SENNIT_PEER_TIMEOUT=3s WAIT_SECONDS=15 VICTIMS='2 3' SIGNAL=19
     for node in 0 1 2; do launch $node $node --root h0:7000 --restart 1 -- surviving_rank; done
     await victim 2

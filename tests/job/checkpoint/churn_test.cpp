@@ -25,7 +25,7 @@ struct Process {
   Slot slot = 0;
 };
 
-struct Call {
+struct ChurnCall {
   Id id;
   bool saves, is_first_in_epoch;
   test::LooseStep collectives;
@@ -43,10 +43,10 @@ struct Saved {
 };
 
 /// One checkpoint on all ranks, and the truth about it.
-struct Subject {
+struct ChurnSubject {
   std::string name;
   std::map<Id, Store> stores{};
-  std::unique_ptr<Call> call{};
+  std::unique_ptr<ChurnCall> call{};
   std::optional<std::uint32_t> called_in{};
   std::map<Id, Saved> saves{};  ///< Those that a restore may give: the promised one, and any that were begun later.
   Id promised = 0;
@@ -67,12 +67,12 @@ class Churn {
     while (epoch_ < 30) {
       for (auto actions = random_() % most_actions_; actions > 0; --actions) act();
       fail();
-      for (Subject& subject : subjects_) {
+      for (ChurnSubject& subject : subjects_) {
         if (random_() % 4 < diligence_) complete(subject, false);
       }
     }
     subjects_.push_back({std::to_string(++last_id_)});
-    for (Subject& subject : subjects_) complete(subject, false);
+    for (ChurnSubject& subject : subjects_) complete(subject, false);
   }
 
  private:
@@ -81,7 +81,7 @@ class Churn {
   std::uint32_t size() const { return static_cast<std::uint32_t>(processes_.size()); }
   Id oldest() const { return std::ranges::min_element(processes_, {}, &Process::id)->id; }
   bool is_alive(Id id) const { return std::ranges::count(processes_, id, &Process::id) != 0; }
-  Store& store_of(Subject& subject, Rank rank) {
+  Store& store_of(ChurnSubject& subject, Rank rank) {
     return subject.stores.try_emplace(processes_[rank].id, processes_[rank].ledger, subject.name).first->second;
   }
 
@@ -108,7 +108,7 @@ class Churn {
 
   void act() {
     if (subjects_.size() < population_) subjects_.push_back({std::to_string(++last_id_)});
-    Subject& subject = *std::next(subjects_.begin(), std::ptrdiff_t(random_() % subjects_.size()));
+    ChurnSubject& subject = *std::next(subjects_.begin(), std::ptrdiff_t(random_() % subjects_.size()));
     if (subject.call) {
       for (auto steps = 1 + random_() % size(); steps > 0 && subject.call; --steps) step(subject, random_() % size());
     } else if (!subject.destroyers.empty() || one_in(calls_per_life_)) {
@@ -118,7 +118,7 @@ class Churn {
     }
   }
 
-  void destroy(Subject& subject) {
+  void destroy(ChurnSubject& subject) {
     const Id id = processes_[random_() % size()].id;
     subject.stores.erase(id);
     subject.destroyers.insert(id);
@@ -127,26 +127,26 @@ class Churn {
     }
     subject.was_destroyed = true;
     if (subject.destroyers.size() < size()) return;
-    subjects_.remove_if([&](const Subject& each) { return &each == &subject; });
+    subjects_.remove_if([&](const ChurnSubject& each) { return &each == &subject; });
   }
 
   /// Whether some rank has not yet got as far as `begin_save` returns.
-  bool is_opening(const Call& call) const {
+  bool is_opening(const ChurnCall& call) const {
     for (Rank rank = 0; rank < size(); ++rank) {
       if (call.steps[rank] < 3 && !call.procedures[rank]->done()) return true;
     }
     return false;
   }
 
-  void begin(Subject& subject, bool saves) {
+  void begin(ChurnSubject& subject, bool saves) {
     const bool is_first = std::exchange(subject.called_in, epoch_) != epoch_;
     // First calls split the job's group, so the one before has been begun everywhere. Its copies may still travel.
-    for (Subject& each : subjects_) {
+    for (ChurnSubject& each : subjects_) {
       while (is_first && each.call && each.call->is_first_in_epoch && is_opening(*each.call))
         step(each, random_() % size());
     }
-    subject.call = std::make_unique<Call>(++last_id_, saves, is_first, test::LooseStep(size()));
-    Call& call = *subject.call;
+    subject.call = std::make_unique<ChurnCall>(++last_id_, saves, is_first, test::LooseStep(size()));
+    ChurnCall& call = *subject.call;
     for (Rank rank = 0; rank < size(); ++rank) {
       call.values[rank] = saves ? call.id * kMostRanks + rank : 0;
       const Seat& seat = call.seats.emplace_back(epoch_, rank, placement(), first_size_, dropped());
@@ -166,14 +166,14 @@ class Churn {
     }
   }
 
-  void complete(Subject& subject, bool saves) {
+  void complete(ChurnSubject& subject, bool saves) {
     if (!subject.destroyers.empty()) return;
     begin(subject, saves);
     while (subject.call) step(subject, random_() % size());
   }
 
-  void step(Subject& subject, Rank rank) {
-    Call& call = *subject.call;
+  void step(ChurnSubject& subject, Rank rank) {
+    ChurnCall& call = *subject.call;
     Procedure& procedure = *call.procedures[rank];
     if (procedure.done() || !call.collectives.try_to_end(rank)) return;
     ++call.steps[rank];
@@ -188,7 +188,7 @@ class Churn {
     subject.call.reset();
   }
 
-  void judge_loss(Subject& subject, Rank rank) {
+  void judge_loss(ChurnSubject& subject, Rank rank) {
     const Error& refusal = *subject.call->procedures[rank]->refusal();
     const auto is_lost = [&](const std::set<Id>& holders) {
       return std::ranges::none_of(holders, [&](Id id) { return is_alive(id); });
@@ -201,8 +201,8 @@ class Churn {
         << "needless: " << refusal.what();
   }
 
-  void judge_return(Subject& subject, Rank rank) {
-    Call& call = *subject.call;
+  void judge_return(ChurnSubject& subject, Rank rank) {
+    ChurnCall& call = *subject.call;
     const Id save = call.values[rank] / kMostRanks;
     if (!call.answer) {
       ASSERT_TRUE(save != 0 || subject.promised == 0 || subject.was_destroyed) << "a saved one was taken for new";
@@ -228,7 +228,7 @@ class Churn {
   }
 
   /// Once a call has returned anywhere, every part is protected in full.
-  void note_holders(Subject& subject, Saved& saved) {
+  void note_holders(ChurnSubject& subject, Saved& saved) {
     const Protection protection = placement().protection();
     for (Part part = 0; part < saved.holders.size(); ++part) {
       std::set<Address> machines;
@@ -251,7 +251,7 @@ class Churn {
     const Process &leaver = left[0], &heir = left[1];
     for (const ParcelLabel& label : leaver.ledger->needed_copies({}))
       heir.ledger->keep_parcel(leaver.ledger->pack(label));
-    for (Subject& subject : subjects_) {
+    for (ChurnSubject& subject : subjects_) {
       for (auto& [id, saved] : subject.saves) {
         for (std::set<Id>& holders : saved.holders) {
           if (holders.contains(leaver.id) && !subject.was_destroyed) holders.insert(heir.id);
@@ -263,7 +263,7 @@ class Churn {
 
   void fail() {
     ++epoch_;
-    for (Subject& subject : subjects_) subject.call.reset();
+    for (ChurnSubject& subject : subjects_) subject.call.reset();
     // The oldest process knows the most.
     std::set<Id> failed{one_in(2) ? oldest() : processes_[random_() % size()].id};
     while (one_in(5)) failed.insert(processes_[random_() % size()].id);
@@ -273,7 +273,7 @@ class Churn {
     for (const Process& process : processes_) {
       if (survives_ && !failed.contains(process.id)) agreed.intersect(process.ledger->saved());
     }
-    for (Subject& subject : subjects_) {
+    for (ChurnSubject& subject : subjects_) {
       for (const Id id : failed) {
         subject.destroyers.erase(id);
         subject.stores.erase(id);
@@ -295,7 +295,7 @@ class Churn {
   const unsigned most_actions_ = one_of({5, 30, 150});
   const unsigned diligence_ = one_of({0, 2, 3, 4});  ///< In how many of four recoveries a checkpoint is restored.
   std::vector<Process> processes_;
-  std::list<Subject> subjects_;
+  std::list<ChurnSubject> subjects_;
   std::uint32_t epoch_ = 0, first_size_ = 0;
   Id last_id_ = 0;
 };

@@ -14,7 +14,7 @@ namespace {
 using test::LockStep;
 using test::newcomer;
 
-constexpr Rank kRanks = 3;
+constexpr Rank kProcedureRanks = 3;
 
 std::shared_ptr<Ledger> founder() { return newcomer(SavedNames::none()); }
 
@@ -23,11 +23,11 @@ struct SmallJob {
   template <class Kind>
   Errc call(const LockStep::Liar& liar = [](Rank, Bytes) {}) try {
     const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
-    LockStep collectives(kRanks);
+    LockStep collectives(kProcedureRanks);
     std::deque<Seat> seats;
     std::vector<std::unique_ptr<Procedure>> procedures;
-    for (Rank rank = 0; rank < kRanks; ++rank) {
-      const Seat& seat = seats.emplace_back(*epoch, rank, Placement(addresses, 1), kRanks);
+    for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
+      const Seat& seat = seats.emplace_back(*epoch, rank, Placement(addresses, 1), kProcedureRanks);
       procedures.push_back(
           std::make_unique<Kind>(stores[rank], seat, collectives.starter(rank), NamedBuffers{{"step", steps[rank]}}));
     }
@@ -39,8 +39,8 @@ struct SmallJob {
   }
 
   std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
-  std::array<Store, kRanks> stores{Store(founder()), Store(founder()), Store(founder())};
-  std::array<int, kRanks> steps{1, 2, 3};
+  std::array<Store, kProcedureRanks> stores{Store(founder()), Store(founder()), Store(founder())};
+  std::array<int, kProcedureRanks> steps{1, 2, 3};
   std::string name{};
 };
 
@@ -81,11 +81,11 @@ TEST(Procedure, WhatAllRanksHoldAlikeIsNotSentAndYetOutlivesItsRank) {
   std::array states{state_of(0), state_of(1), state_of(2)};
   const auto bytes_moved_by = [&](bool saves) {
     const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
-    LockStep collectives(kRanks);
+    LockStep collectives(kProcedureRanks);
     std::deque<Seat> seats;
     std::vector<std::unique_ptr<Procedure>> procedures;
-    for (Rank rank = 0; rank < kRanks; ++rank) {
-      const Seat& seat = seats.emplace_back(0, rank, Placement(addresses, 1), kRanks);
+    for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
+      const Seat& seat = seats.emplace_back(0, rank, Placement(addresses, 1), kProcedureRanks);
       NamedBuffers buffers;
       for (std::string& each : states[rank]) buffers.emplace_back(std::to_string(buffers.size()), each);
       auto save = std::make_unique<Save>(stores[rank], seat, collectives.starter(rank), buffers);
@@ -98,8 +98,8 @@ TEST(Procedure, WhatAllRanksHoldAlikeIsNotSentAndYetOutlivesItsRank) {
     EXPECT_FALSE(procedures[0]->refusal());
     return bytes;
   };
-  EXPECT_EQ(bytes_moved_by(true) / kLarge, kRanks);
-  for (Rank lost = 0; lost < kRanks; ++lost) {
+  EXPECT_EQ(bytes_moved_by(true) / kLarge, kProcedureRanks);
+  for (Rank lost = 0; lost < kProcedureRanks; ++lost) {
     bytes_moved_by(true);
     stores[lost] = Store(newcomer());
     states[lost].assign(states[lost].size(), "");
@@ -112,7 +112,7 @@ TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
   SmallJob job;
   ASSERT_EQ(job.call<Save>(), Errc::ok);
   std::ptrdiff_t left = 0;
-  EXPECT_EQ(job.call<Restore>(overwrite_word(left, std::uint64_t{9} << 24 | kRanks)), Errc::protocol_error);
+  EXPECT_EQ(job.call<Restore>(overwrite_word(left, std::uint64_t{9} << 24 | kProcedureRanks)), Errc::protocol_error);
   EXPECT_EQ(job.stores[0].committed().number, 1U);
   EXPECT_EQ(job.call<Restore>(), Errc::ok);
 }
@@ -143,15 +143,15 @@ struct Processes {
   SmallJob make_checkpoint() { return make_checkpoint(std::to_string(++names_made)); }
   /// As a recovery does, with the checkpoint that the replacement makes at its start, if any.
   void replace(Rank rank, SmallJob* checkpoint = nullptr) {
-    SavedNames agreed = ledgers[(rank + 1) % kRanks]->saved();
-    agreed.intersect(ledgers[(rank + 2) % kRanks]->saved());
+    SavedNames agreed = ledgers[(rank + 1) % kProcedureRanks]->saved();
+    agreed.intersect(ledgers[(rank + 2) % kProcedureRanks]->saved());
     ledgers[rank] = newcomer(agreed);
     ++*epoch;
     if (checkpoint != nullptr) checkpoint->stores[rank] = Store(ledgers[rank], checkpoint->name);
   }
 
   std::shared_ptr<std::uint32_t> epoch = std::make_shared<std::uint32_t>(0);
-  std::array<std::shared_ptr<Ledger>, kRanks> ledgers{founder(), founder(), founder()};
+  std::array<std::shared_ptr<Ledger>, kProcedureRanks> ledgers{founder(), founder(), founder()};
   int names_made = 0;
 };
 
@@ -159,7 +159,7 @@ TEST(Procedure, ReplacementsTellANewCheckpointFromOneThatTheyHaveRestored) {
   Processes processes;
   SmallJob old = processes.make_checkpoint();
   ASSERT_EQ(old.call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) {
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
     processes.replace(rank, &old);
     ASSERT_EQ(old.call<Restore>(), Errc::ok);
   }
@@ -172,7 +172,7 @@ TEST(Procedure, ACheckpointThatNoReplacementHasMetIsLostThoughTheyHaveMetAllOthe
     std::deque<SmallJob> checkpoints;
     while (checkpoints.size() < count)
       ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
-    for (Rank rank = 0; rank < kRanks; ++rank) {
+    for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
       processes.replace(rank);
       for (SmallJob& each : std::views::take(checkpoints, count - 1)) {
         each.stores[rank] = Store(processes.ledgers[rank], each.name);
@@ -189,7 +189,7 @@ TEST(Procedure, ReplacementsThatHaveMetManyCheckpointsMissNone) {
   std::deque<SmallJob> checkpoints;
   while (checkpoints.size() < 70)
     ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) {
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
     processes.replace(rank);
     for (SmallJob& each : checkpoints) {
       each.stores[rank] = Store(processes.ledgers[rank], each.name);
@@ -204,8 +204,8 @@ TEST(Procedure, AnyCallTellsReplacementsThatOneOfManyCheckpointsWasDestroyed) {
   std::deque<SmallJob> checkpoints;
   while (checkpoints.size() < 65)
     ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) {
-    if (rank == kRanks - 1) checkpoints.pop_back();
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
+    if (rank == kProcedureRanks - 1) checkpoints.pop_back();
     ASSERT_EQ(checkpoints.front().call<Save>(), Errc::ok);
     processes.replace(rank);
     for (SmallJob& each : std::views::take(checkpoints, 64)) {
@@ -231,7 +231,7 @@ TEST(Procedure, MeetingACheckpointSaysNothingOfAnotherThatWasFirstSavedBesideIt)
   ASSERT_EQ(met.call<Save>(save_the_other), Errc::ok);
   ASSERT_EQ(lost.stores[0].committed().number, 1U);
   others.clear();
-  for (Rank rank = 0; rank < kRanks; ++rank) {
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
     processes.replace(rank, &met);
     ASSERT_EQ(met.call<Restore>(), Errc::ok);
   }
@@ -242,7 +242,7 @@ TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissed) {
   Processes processes;
   SmallJob first = processes.make_checkpoint();
   ASSERT_EQ(first.call<Restore>(), Errc::ok);
-  for (Store& store : first.stores) store.new_candidate(kRanks);
+  for (Store& store : first.stores) store.new_candidate(kProcedureRanks);
   for (const Rank rank : {0, 1}) processes.replace(rank, &first);
   ASSERT_EQ(first.call<Restore>(), Errc::ok);
   processes.replace(2, &first);
@@ -257,8 +257,8 @@ TEST(Procedure, AFirstSaveThatWasDroppedIsNotMissedAmongManyCheckpoints) {
   while (checkpoints.size() < 64)
     ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Save>(), Errc::ok);
   ASSERT_EQ(checkpoints.emplace_back(processes.make_checkpoint()).call<Restore>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) {
-    for (Store& store : checkpoints.back().stores) store.new_candidate(kRanks);
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
+    for (Store& store : checkpoints.back().stores) store.new_candidate(kProcedureRanks);
     processes.replace(rank);
     for (SmallJob& each : checkpoints) {
       each.stores[rank] = Store(processes.ledgers[rank], each.name);
@@ -272,11 +272,11 @@ TEST(Procedure, AJobGoesOnWithANewCheckpointAfterOneWasLost) {
   Processes processes;
   SmallJob lost = processes.make_checkpoint();
   ASSERT_EQ(lost.call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank, &lost);
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) processes.replace(rank, &lost);
   ASSERT_EQ(lost.call<Restore>(), Errc::data_lost);
   SmallJob fresh = processes.make_checkpoint();
   ASSERT_EQ(fresh.call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) {
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) {
     processes.replace(rank, &fresh);
     fresh.steps = {};
     ASSERT_EQ(fresh.call<Restore>(), Errc::ok);
@@ -287,7 +287,7 @@ TEST(Procedure, AJobGoesOnWithANewCheckpointAfterOneWasLost) {
 TEST(Procedure, CheckpointsThatHaveBeenDestroyedAreNotMissed) {
   Processes processes;
   for (int i = 0; i < 100; ++i) ASSERT_EQ(processes.make_checkpoint("").call<Save>(), Errc::ok);
-  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank);
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) processes.replace(rank);
   EXPECT_EQ(processes.make_checkpoint("").call<Restore>(), Errc::ok);
 }
 
@@ -297,7 +297,7 @@ TEST(Procedure, ANameThatIsInUseIsRefusedAndStaysSaved) {
   ASSERT_EQ(first.call<Save>(), Errc::ok);
   EXPECT_EQ(processes.make_checkpoint("").call<Save>(), Errc::invalid_argument);
   EXPECT_EQ(processes.make_checkpoint("").call<Restore>(), Errc::invalid_argument);
-  for (Rank rank = 0; rank < kRanks; ++rank) processes.replace(rank, &first);
+  for (Rank rank = 0; rank < kProcedureRanks; ++rank) processes.replace(rank, &first);
   EXPECT_EQ(first.call<Restore>(), Errc::data_lost);
 }
 

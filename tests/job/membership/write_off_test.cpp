@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using Standing = Membership::Standing;
 
-constexpr Duration kPeerTimeout = 8500ms, kStep = 100ms;
+constexpr Duration kDefaultTimeout = 8500ms, kStep = 100ms;
 
 class SmallJob {
  public:
@@ -21,7 +21,7 @@ class SmallJob {
     for (Slot slot = 0; slot < slots; ++slot)
       founders.push_back({.slot = slot, .monitor = Address::ipv4(slot / per_machine, slot + 1), .incarnation = 1});
     for (const Member& member : founders) {
-      processes_.emplace_back(member, kPeerTimeout);
+      processes_.emplace_back(member, kDefaultTimeout);
       if (member.slot != late) processes_.back().found(View::found(founders));
     }
     pass(kStep);
@@ -31,7 +31,8 @@ class SmallJob {
   /// Adds a candidate, which is the next process.
   void replace(Slot slot) {
     const auto port = static_cast<std::uint16_t>(processes_.size() + 1);
-    processes_.emplace_back(Member{.slot = slot, .monitor = Address::ipv4(slot, port), .incarnation = 2}, kPeerTimeout)
+    processes_
+        .emplace_back(Member{.slot = slot, .monitor = Address::ipv4(slot, port), .incarnation = 2}, kDefaultTimeout)
         .introduce_to({processes_[0].self()});
   }
   void accuse(std::size_t accuser, std::size_t accused) {
@@ -82,7 +83,7 @@ TEST(WriteOff, TakesTheWholeTimeoutHoweverStaleTheAccusationIs) {
     job.pass(pause);
     job.paused = {};
     job.pass(20s);
-    EXPECT_EQ(job.vacant_for(0), (pause < kPeerTimeout ? kNobody : std::vector<Slot>{1, 4}));
+    EXPECT_EQ(job.vacant_for(0), (pause < kDefaultTimeout ? kNobody : std::vector<Slot>{1, 4}));
   }
 }
 

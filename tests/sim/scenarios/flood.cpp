@@ -6,8 +6,8 @@ namespace sennit::sim {
 namespace {
 
 constexpr Node kReceiver = 0;
-constexpr std::uint64_t kReceivesAtOnce = 256;
-constexpr Duration kLimit = std::chrono::hours(1);
+constexpr std::uint64_t kFloodReceivesAtOnce = 256;
+constexpr Duration kFloodLimit = std::chrono::hours(1);
 
 }  // namespace
 
@@ -42,13 +42,13 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
   };
   const Time released = cluster.now();
   receiver.start(released, [&, posted = 0U]() mutable {
-    while (posted < all && receiver.pending() < kReceivesAtOnce) {
+    while (posted < all && receiver.pending() < kFloodReceivesAtOnce) {
       receiver.accept(
           receiver.messenger().receive(messaging::kAnySource, 0, sink, {.ignore = ~Tag{0}, .label = ++posted}));
     }
     return posted == all && receiver.pending() == 0;
   });
-  cluster.finish(kLimit);
+  cluster.finish(kFloodLimit);
 
   std::uint64_t in_order = 0;
   for (std::uint64_t i = 0; i < all; ++i) in_order += receive_of[i] > (i % each == 0 ? 0 : receive_of[i - 1]);

@@ -7,7 +7,7 @@
 namespace sennit::sim {
 namespace {
 
-constexpr Duration kLimit = std::chrono::hours(1);
+constexpr Duration kGatherLimit = std::chrono::hours(1);
 constexpr RegionKey kCounter{1};
 constexpr Node kReceivesAtOnce = 32, kFanOut = 8;
 constexpr Tag kData = 0, kRelease = 1;
@@ -89,7 +89,7 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
   const Time start = cluster.now();
 
   Figures figures;
-  figures.expect("finished", cluster.finish_without_failure(kLimit), true);
+  figures.expect("finished", cluster.finish_without_failure(kGatherLimit), true);
   figures.expect("failures", cluster.failures(), 0);
   std::uint64_t summed = 0;
   for (const Rank& rank : ranks) summed += rank.tickets_summed();

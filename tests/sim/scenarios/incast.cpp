@@ -9,10 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLimit = 120s;
+constexpr Duration kIncastLimit = 120s;
 constexpr Duration kBetweenIntroductions = 20us;
 // Long enough for everything that an introduction leaves behind to lapse, but for the session.
-constexpr Duration kRest = 10s;
+constexpr Duration kIncastRest = 10s;
 
 class Incast {
  public:
@@ -28,7 +28,7 @@ class Incast {
   Figures run() {
     if (!options_.first_contact) {
       exchange(0, kBetweenIntroductions);
-      cluster_.run_for(kRest);
+      cluster_.run_for(kIncastRest);
     }
     for (std::uint32_t i = 0; i < options_.warm_up; ++i) pass_round_ring();
     cluster_.take_traffic();
@@ -56,7 +56,7 @@ class Incast {
         return member.pending() == 0;
       });
     }
-    cluster_.finish(kLimit);
+    cluster_.finish(kIncastLimit);
   }
 
   bool post_receive(Member& receiver, Node sender) {
@@ -84,7 +84,7 @@ class Incast {
         if (completion.status.ok()) times_.push_back(cluster_.now() - start);
       };
     }
-    finished_ = cluster_.finish(kLimit);
+    finished_ = cluster_.finish(kIncastLimit);
   }
 
   /// In UDP payload of full packets, so the library's headers count against it.
@@ -97,7 +97,7 @@ class Incast {
 
   Figures report(std::uint64_t packets) {
     const Traffic traffic = cluster_.take_traffic();
-    const Duration last = finished_ && !times_.empty() ? times_.back() : kLimit;
+    const Duration last = finished_ && !times_.empty() ? times_.back() : kIncastLimit;
     const auto transfer_time = [&](std::size_t messages) {
       return Duration(std::llround(1e9 * messages * options_.message_bytes / capacity_bytes_per_second()));
     };
@@ -107,7 +107,7 @@ class Incast {
     figures.expect("delivered", times_.size(), options_.senders);
     figures.expect("failures", cluster_.failures(), 0);
     figures.add("last", last);
-    figures.add("median", times_.empty() ? kLimit : times_[times_.size() / 2]);
+    figures.add("median", times_.empty() ? kIncastLimit : times_[times_.size() / 2]);
     figures.add("ideal", ideal);
     figures.add("times_ideal", 1.0 * last / ideal);
     figures.add("goodput_percent", 100.0 * transfer_time(times_.size()) / last);

@@ -18,8 +18,8 @@ namespace {
 
 using namespace checkpoint;
 
-struct SimulatedRank {
-  SimulatedRank(Member& place, const Topology& topology, Seat its_seat)
+struct CheckpointRank {
+  CheckpointRank(Member& place, const Topology& topology, Seat its_seat)
       : member(place), channel(place.process(), topology), seat(std::move(its_seat)) {}
 
   /// Returns whether the procedure is over.
@@ -57,7 +57,7 @@ class LargeCheckpoint {
     for (Node node = 0; node < options.ranks; ++node) addresses.push_back(cluster_.topology().address_of(node));
     const Placement placement(addresses, 1);
     for (Node node = 0; node < options.ranks; ++node) {
-      SimulatedRank& rank =
+      CheckpointRank& rank =
           ranks_.emplace_back(cluster_[node], cluster_.topology(), Seat(0, node, placement, placement.size()));
       rank.member.on_completion = [&rank](const Completion& completion, Node) { rank.channel.completed(completion); };
       rank.data.assign(values_, node);
@@ -69,7 +69,7 @@ class LargeCheckpoint {
     figures_.add("processes", cluster_.size());
     measure<Save>("first_save");
     measure<Save>("save");
-    for (SimulatedRank& rank : ranks_) {
+    for (CheckpointRank& rank : ranks_) {
       rank.data.clear();
       if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(std::make_shared<Ledger>());
     }
@@ -82,7 +82,7 @@ class LargeCheckpoint {
 
  private:
   double wrong_ranks() const {
-    const auto is_wrong = [this](const SimulatedRank& rank) {
+    const auto is_wrong = [this](const CheckpointRank& rank) {
       return rank.data != std::vector(values_, rank.seat.rank);
     };
     return static_cast<double>(std::ranges::count_if(ranks_, is_wrong));
@@ -93,20 +93,20 @@ class LargeCheckpoint {
     std::vector<ModelDisk> disks(hosts);
     std::vector<std::uint32_t> calls(hosts);
     for (std::uint32_t host = 0; host < hosts; ++host) disks[host].before_each = [&calls, host] { ++calls[host]; };
-    const auto site_of = [&](SimulatedRank& rank, StartCollective start, std::uint32_t shift) {
+    const auto site_of = [&](CheckpointRank& rank, StartCollective start, std::uint32_t shift) {
       if (!rank.folder) rank.folder.emplace("/checkpoint");
       return Site{disks[(cluster_.topology().host_of(rank.seat.rank) + shift) % hosts], *rank.folder, rank.seat,
                   std::move(start)};
     };
-    measure("takeover", [&](SimulatedRank& rank, StartCollective start) {
+    measure("takeover", [&](CheckpointRank& rank, StartCollective start) {
       return std::make_shared<Takeover>(site_of(rank, std::move(start), 0), rank.store, NamedBuffers(), 1);
     });
     std::ranges::fill(calls, 0);
-    measure("write", [&](SimulatedRank& rank, StartCollective start) {
+    measure("write", [&](CheckpointRank& rank, StartCollective start) {
       return std::make_shared<Write>(site_of(rank, std::move(start), 0), rank.store.committed());
     });
     figures_.add("write_calls_busiest_disk", std::ranges::max(calls));
-    measure("load", [&](SimulatedRank& rank, StartCollective start) {
+    measure("load", [&](CheckpointRank& rank, StartCollective start) {
       rank.data.clear();
       rank.folder.reset();
       rank.store = Store(std::make_shared<Ledger>(), {}, 1);
@@ -118,7 +118,7 @@ class LargeCheckpoint {
 
   template <class Kind>
   void measure(const std::string& name) {
-    measure(name, [](SimulatedRank& rank, StartCollective start) {
+    measure(name, [](CheckpointRank& rank, StartCollective start) {
       return std::make_shared<Kind>(rank.store, rank.seat, std::move(start), NamedBuffers{{"data", rank.data}});
     });
   }
@@ -126,7 +126,7 @@ class LargeCheckpoint {
   template <class Make>
   void measure(const std::string& name, Make make_procedure) {
     const Time start = cluster_.now();
-    for (SimulatedRank& rank : ranks_) {
+    for (CheckpointRank& rank : ranks_) {
       const auto starter = [&rank](const Collective& call) {
         rank.calls.push_back(rank.engine->start(*rank.group, call));
       };
@@ -152,7 +152,7 @@ class LargeCheckpoint {
   Cluster cluster_;
   const std::size_t values_;  ///< In each part.
   const bool on_disk_;
-  std::deque<SimulatedRank> ranks_;
+  std::deque<CheckpointRank> ranks_;
   std::shared_ptr<const collectives::Layout> layout_;
   Figures figures_;
 };

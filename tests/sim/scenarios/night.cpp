@@ -13,14 +13,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLimit = 600s;
+constexpr Duration kNightLimit = 600s;
 constexpr RegionKey kWindow{1};
 /// When the application has been away for this long, the progress thread takes over.
 constexpr Duration kHelperDelay = 1ms;
 
-class SimulatedRank final : public night::Backend {
+class NightRank final : public night::Backend {
  public:
-  SimulatedRank(Member& member, const night::Options& options, night::Place place)
+  NightRank(Member& member, const night::Options& options, night::Place place)
       : member_(member), rank_(options, place, *this) {
     member_.on_completion = [this](const Completion& completion, Node) {
       failed_ = failed_ || !completion.status.ok();
@@ -98,7 +98,7 @@ Duration least_time(const Topology& topology, const night::Options& options, Nod
 
 Figures run_night(const ScenarioOptions& scenario, const night::Options& options, Node ranks) {
   Cluster cluster(scenario, ranks);
-  std::vector<std::optional<SimulatedRank>> job(ranks);
+  std::vector<std::optional<NightRank>> job(ranks);
   // Each rank touches megabytes of fresh memory.
   cluster.side_by_side([&](std::uint32_t shard) {
     for (Node rank = 0; rank < ranks; ++rank) {
@@ -106,7 +106,7 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
       job[rank].emplace(cluster[rank], options, night::Place{static_cast<int>(rank), static_cast<int>(ranks)});
     }
   });
-  const bool finished = cluster.finish_without_failure(kLimit);
+  const bool finished = cluster.finish_without_failure(kNightLimit);
   night::Tally tally;
   for (const auto& rank : job) tally += rank->rank().tally();
   const Traffic traffic = cluster.take_traffic();

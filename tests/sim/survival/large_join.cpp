@@ -121,7 +121,7 @@ class LargeJoin {
   void send(Node from, Node to, Tag tag, Message message) {
     stations_[from]->send(to, tag, sent_.emplace_back(std::move(message)));
   }
-  void report(Node from, Node to, std::vector<Member> members) {
+  void report(Node from, Node to, std::vector<bootstrap::Member> members) {
     send(from, to, kRequestTag,
          encode(Request{.members = std::move(members), .reply_to = topology().address_of(from)}));
   }
@@ -135,7 +135,7 @@ class LargeJoin {
   void relay(std::uint32_t host, Tag tag, ConstBytes bytes) {
     if (tag == kAnswerTag) {
       const auto notice = std::get<Notice>(decode_answer(bytes).value());
-      for (const Member& member : notice.members)
+      for (const bootstrap::Member& member : notice.members)
         send(relay_of(host), node_of(member.rank), kAnswerTag, encode(Notice{notice.reason, {member}}));
       return;
     }
@@ -144,7 +144,7 @@ class LargeJoin {
   }
 
   void report_batch(std::uint32_t host) {
-    std::vector<Member>& batch = batches_[host];
+    std::vector<bootstrap::Member>& batch = batches_[host];
     const auto end = batch.begin() + static_cast<std::ptrdiff_t>(std::min(batch.size(), Request::kMaxMembers));
     report(relay_of(host), relay_of(0), {batch.begin(), end});
     batch.erase(batch.begin(), end);
@@ -184,8 +184,8 @@ class LargeJoin {
   std::deque<Message> sent_;
   Message table_;
   std::optional<RankTree> tree_;
-  std::vector<std::unique_ptr<Station>> stations_;  ///< By node.
-  std::vector<std::vector<Member>> batches_;        ///< For each relay, the arrivals that it has yet to report.
+  std::vector<std::unique_ptr<Station>> stations_;       ///< By node.
+  std::vector<std::vector<bootstrap::Member>> batches_;  ///< For each relay, the arrivals that it has yet to report.
   Time all_arrived_{};
   std::uint32_t joined_ = 0, wrong_tables_ = 0;
 };

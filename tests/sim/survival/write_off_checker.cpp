@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using membership::Member;
 
-constexpr Duration kStep = 50ms, kHarmless = 5s;
+constexpr Duration kStep = 50ms, kHarmlessOutage = 5s;
 constexpr Duration kReconnection = 2s;  // Outages that are closer than this count as one.
 
 }  // namespace
@@ -82,7 +82,7 @@ void WriteOffChecker::check(const membership::View& view, const Member& lost, Ti
     last_away = time;
     // Where it depends on a lossy link or a detour, there may or may not be a quorum without it.
     if (at_worst == Quorum::without_it || at_best != Quorum::none) missed += kStep;
-    if (time + kStep - outage_began >= Settings().peer_timeout && missed > kHarmless) return;
+    if (time + kStep - outage_began >= Settings().peer_timeout && missed > kHarmlessOutage) return;
   }
   throw Violation("survival-write-off", "slot {}.{} was written off, though no quorum has missed it for long",
                   lost.slot, lost.incarnation);

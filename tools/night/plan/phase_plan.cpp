@@ -9,7 +9,7 @@
 namespace sennit::night {
 namespace {
 
-constexpr std::size_t kSmallestBytes = 64;
+constexpr std::size_t kSmallestPhaseBytes = 64;
 constexpr int kChainRanks = 4;
 constexpr double kLongestComputingNanosecondsPerByte = 0.25;
 
@@ -81,9 +81,10 @@ class PhasePlan::Writer {
   void transfer(Action::Kind kind, int sender, int peer, int tag) {
     const std::uint64_t key = plan_.prng_(Draw::phase_message, step_, tag, sender);
     Random random(key);
-    const double range = static_cast<double>(plan_.largest_bytes()) / kSmallestBytes;
+    const double range = static_cast<double>(plan_.largest_bytes()) / kSmallestPhaseBytes;
     const double factor = tag == kQuestion ? 1 : std::pow(range, random.fraction());
-    const std::size_t size_bytes = std::min(static_cast<std::size_t>(kSmallestBytes * factor), plan_.largest_bytes());
+    const std::size_t size_bytes =
+        std::min(static_cast<std::size_t>(kSmallestPhaseBytes * factor), plan_.largest_bytes());
     script_.push_back(
         {.kind = kind, .peer = peer, .tag = tag, .slot = slots_used_++, .size_bytes = size_bytes, .key = key});
   }
@@ -110,6 +111,6 @@ class PhasePlan::Writer {
 
 std::vector<Action> PhasePlan::script(int rank, std::uint32_t step) const { return Writer(*this, rank, step).write(); }
 
-std::size_t PhasePlan::largest_bytes() const { return std::max(step_bytes_ / 4, kSmallestBytes); }
+std::size_t PhasePlan::largest_bytes() const { return std::max(step_bytes_ / 4, kSmallestPhaseBytes); }
 
 }  // namespace sennit::night

@@ -66,7 +66,7 @@ class Atomics {
   Word counter_ = 0, link_ = 0;
 };
 
-void define(CLI::App& app) {
+void define_atomic(CLI::App& app) {
   const auto options = std::make_shared<PairOptions>();
   options->define_window(app);
   options->define(app);
@@ -81,7 +81,7 @@ void define(CLI::App& app) {
   });
 }
 
-const Benchmark kAtomic("atomic", "Chains of dependent atomics and reads, and a window of fetch-adds", define);
+const Benchmark kAtomic("atomic", "Chains of dependent atomics and reads, and a window of fetch-adds", define_atomic);
 
 }  // namespace
 }  // namespace sennit::tool::bench

@@ -31,7 +31,7 @@ Duration time_transfer(Pair& pair, std::size_t size, Duration computing) {
   return pair.leads() ? mine : theirs;
 }
 
-void measure(Pair& pair, std::size_t size) {
+void measure_overlap(Pair& pair, std::size_t size) {
   const Duration alone = time_transfer(pair, size, Duration::zero());
   const Duration together = time_transfer(pair, size, alone);
   const double hidden = 1 - to_seconds(together - alone) / to_seconds(alone);
@@ -47,7 +47,7 @@ const Benchmark kOverlap("overlap", "The share of a transfer that hides behind c
   options->define(app);
   app.callback([options] {
     Pair::run("overlap", *options, std::ranges::max(options->sizes), [&](Pair& pair) {
-      for (const std::size_t size : options->sizes) measure(pair, size);
+      for (const std::size_t size : options->sizes) measure_overlap(pair, size);
     });
   });
 });

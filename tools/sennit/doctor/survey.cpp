@@ -20,7 +20,7 @@ namespace {
 constexpr std::size_t kPairsAtOnce = 8;
 // A path is left only after it has failed twice.
 constexpr int kExchanges = 6;
-constexpr std::size_t kLossProbes = 200;
+constexpr std::size_t kLossProbesOfPair = 200;
 constexpr std::size_t kPairsListed = 20;
 // A hundred probes go out in this time.
 constexpr Duration kContactTry = std::chrono::seconds(1);
@@ -168,12 +168,12 @@ class Surveyor {
   Prober::HiddenFaults faults_of(Prober& prober, const Link& link, std::size_t others_packet_bytes) const {
     constexpr Prober::HiddenFaults kSilent{.loss_percent = 100};
     prober.turn_to(link);
-    if (uses_tcp()) return prober.examine_connection(kLossProbes).value_or(kSilent);
-    const auto small = prober.run({.bursts = kLossProbes});
+    if (uses_tcp()) return prober.examine_connection(kLossProbesOfPair).value_or(kSilent);
+    const auto small = prober.run({.bursts = kLossProbesOfPair});
     if (!small) return kSilent;
     const std::size_t bytes = std::min(prober.limits(link.adapter).packet_bytes, others_packet_bytes);
     const auto large = prober.run({.packet_bytes = bytes, .bursts = kTriesPerSize, .both_ways = true});
-    return {100.0 * (kLossProbes - small->size()) / kLossProbes,
+    return {100.0 * (kLossProbesOfPair - small->size()) / kLossProbesOfPair,
             large && large->empty() ? bytes + udp::header_bytes(link.other) : 0};
   }
 

@@ -17,10 +17,10 @@ constexpr Duration kHarmless = 5s;
 // The last proof may be older when an outage begins if the peer is a hub, or keepalives are lost.
 constexpr Duration kHarmlessInTurn = 9s, kHarmlessInTurnAfterOldProof = 8s;
 // A process listens for 1.5 s after it wakes. The rest of that is for an exchange, which takes longer under loss.
-constexpr Duration kListening = 1350ms, kListeningAfterOldProof = 1s;
+constexpr Duration kListeningAfterPause = 1350ms, kListeningAfterOldProof = 1s;
 // A process cannot tell so short a pause from a late timer, so it does not begin to listen anew.
 constexpr Duration kUnnoticedPause = 350ms;
-constexpr Duration kBound = 10s;
+constexpr Duration kErrorBound = 10s;
 // Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
 constexpr Duration kRecovery = 2s;
 
@@ -93,7 +93,7 @@ class Failures final : public Checker {
   /// Whether an outage had become too long by the clock at a moment when `node` had listened since it last woke.
   bool outlasts_own_pauses(Node node, Time begin, Time end) const {
     const Duration harmless = proofs_may_be_old() ? kHarmlessInTurnAfterOldProof : kHarmlessInTurn;
-    const Duration listening = proofs_may_be_old() ? kListeningAfterOldProof : kListening;
+    const Duration listening = proofs_may_be_old() ? kListeningAfterOldProof : kListeningAfterPause;
     Time stopped{}, woke{}, listens_from{};  // Pauses that overlap are one.
     const auto is_too_long_at = [&](Time time) {
       return time - begin > harmless && awake_between(node, listens_from, time) > listening;
@@ -106,7 +106,7 @@ class Failures final : public Checker {
       }
       woke = std::max(woke, fault.end);
       if (woke - stopped >= kUnnoticedPause) listens_from = woke;
-      if (woke - stopped >= kBound) begin = std::max(begin, woke);
+      if (woke - stopped >= kErrorBound) begin = std::max(begin, woke);
     }
     return is_too_long_at(end);
   }

@@ -12,7 +12,7 @@
 namespace sennit::sim {
 namespace {
 
-constexpr Duration kBound = std::chrono::seconds(10);
+constexpr Duration kFreshBound = std::chrono::seconds(10);
 
 class Fresh final : public Checker {
  public:
@@ -24,7 +24,7 @@ class Fresh final : public Checker {
     const Op& origin = *report.origin;
     // A message that came in time may wait for its receive. This one had no need to.
     if (const Time died = origin.owner->died;
-        report.op != nullptr && report.op->posted < died && report.now - kBound > died) {
+        report.op != nullptr && report.op->posted < died && report.now - kFreshBound > died) {
       throw Violation(kFresh, "{} reached {} {:.3f} s after its sender had died", origin.name(), report.at.name(),
                       to_seconds(report.now - died));
     }
@@ -77,7 +77,7 @@ class Fresh final : public Checker {
 
   void retire_accesses_of_the_dead(Time now) {
     for (const Incarnation& incarnation : ledger_.incarnations) {
-      if (now - kBound <= incarnation.died || !long_dead_.insert(incarnation.number).second) continue;
+      if (now - kFreshBound <= incarnation.died || !long_dead_.insert(incarnation.number).second) continue;
       for (Access& access : ledger_.accesses) {
         if (!access.ops.empty() && access.ops.front()->owner == &incarnation) access.retire(kFresh);
       }
@@ -99,7 +99,7 @@ class Fresh final : public Checker {
 
   std::set<std::pair<std::uint32_t, std::uint32_t>>
       fenced_;                         ///< The numbers of an incarnation and of one that it has fenced.
-  std::set<std::uint32_t> long_dead_;  ///< The numbers of the incarnations that have been dead for `kBound`.
+  std::set<std::uint32_t> long_dead_;  ///< The numbers of the incarnations that have been dead for `kFreshBound`.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending incarnation.
   /// By incarnation and node: the birth of the latest incarnation there that it has been told of.
   std::map<std::pair<std::uint32_t, Node>, Time> told_;
