@@ -48,6 +48,17 @@ int sennit_checkpoint_open_on_disk(sennit_job* job, const char* name, int copies
 
 void sennit_checkpoint_close(sennit_checkpoint* checkpoint) { delete checkpoint; }
 
+int sennit_checkpoint_allow(sennit_checkpoint* checkpoint, unsigned allowed) {
+  return guarded([&] {
+    if (allowed >= 2 * SENNIT_MAY_SHRINK)
+      throw Error(Errc::invalid_argument, "`allowed` must be 0, or SENNIT_MAY_ constants that are joined with |");
+    checkpoint->checkpoint.allow({.may_start_fresh = (allowed & SENNIT_MAY_START_FRESH) != 0,
+                                  .may_lack_disks = (allowed & SENNIT_MAY_LACK_DISKS) != 0,
+                                  .may_grow = (allowed & SENNIT_MAY_GROW) != 0,
+                                  .may_shrink = (allowed & SENNIT_MAY_SHRINK) != 0});
+  });
+}
+
 int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
                            uint64_t* version) {
   return guarded([&] {

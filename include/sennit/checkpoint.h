@@ -39,6 +39,11 @@ int sennit_checkpoint_open_on_disk(sennit_job* job, const char* name, int copies
                                    sennit_checkpoint** checkpoint);
 void sennit_checkpoint_close(sennit_checkpoint* checkpoint);
 
+/* The options of these names in `CheckpointOptions`. */
+enum { SENNIT_MAY_START_FRESH = 1, SENNIT_MAY_LACK_DISKS = 2, SENNIT_MAY_GROW = 4, SENNIT_MAY_SHRINK = 8 };
+/* Turns on those that `allowed` joins with `|`, and turns off the others. At first all are off. Sends nothing. */
+int sennit_checkpoint_allow(sennit_checkpoint* checkpoint, unsigned allowed);
+
 /* `version` may be null. */
 int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
                            uint64_t* version);

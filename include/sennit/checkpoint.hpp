@@ -72,6 +72,18 @@ struct CheckpointOptions {
   /// Only each version whose number is a multiple of this is written, and any that is flushed. Every rank gives the
   /// same.
   int disk_every = 1;
+
+  // Each of these four lets a call go on where it could otherwise lose data unnoticed, and so is off. It counts if any
+  // rank gives it, here or as the setting of the same name, such as `SENNIT_MAY_START_FRESH=1`.
+
+  /// The folder may have no version of this checkpoint. Give it to the first job only, since a later one finds the
+  /// same if it has none of the earlier machines, or the wrong path.
+  bool may_start_fresh = false;
+  /// The job may go on with so few of the machines' own disks that the others could hold a later version, or could
+  /// let a later job miss this one's.
+  bool may_lack_disks = false;
+  bool may_grow = false;    ///< The program handles ranks to which `restore` gives `Restored::kNoPart`.
+  bool may_shrink = false;  ///< The program reads `Restored::inherited`, or does not need those parts.
 };
 
 /// How much may fail between one `save` or `restore` and the next: any `machines` machines, or any `ranks` processes.
@@ -115,6 +127,9 @@ class SENNIT_API Checkpoint {
   /// Waits for the writes to disk, discards what is in memory, and frees the name. If a save was begun and not ended,
   /// it fails on every rank.
   ~Checkpoint();
+
+  /// Replaces the checkpoint's four `may_` options with those given, and ignores the other fields.
+  void allow(const CheckpointOptions& options);
 
   /// Saves every rank's buffers as the next version, and returns its number, from 1. Names and sizes may differ between
   /// ranks and versions. Once it has returned on any rank, no `restore` gives an earlier version

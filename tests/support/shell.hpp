@@ -28,7 +28,8 @@ inline ShellResult shell(const std::string& script, int limit_seconds = kShellSe
   for (const char letter : script) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
   // Open MPI 4's launchers and daemons make and remove a folder that they all share. One that loses the race fails.
   const std::string mpi_folder = "/tmp/sennit-test-mpi." + std::to_string(std::random_device()());
-  const std::string command = "OMPI_MCA_orte_tmpdir_base=" + mpi_folder +
+  // Most scripts begin with a first job. Those about that word unset it.
+  const std::string command = "SENNIT_MAY_START_FRESH=1 OMPI_MCA_orte_tmpdir_base=" + mpi_folder +
                               " PATH='" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR "/tests':$PATH timeout -k 5 " +
                               std::to_string(limit_seconds) + " bash -c '" + quoted + "' </dev/null 2>&1";
   ShellResult result;

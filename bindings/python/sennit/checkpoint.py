@@ -60,8 +60,11 @@ class Checkpoint:
     Saving and restoring are collectives of the whole job, and block. NumPy arrays, `bytes` and `bytearray`s are copied
     straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets
     the others run code in it. A job that uses several checkpoints at once gives each a `name`. With a `folder`,
-    every `disk_every`-th version is also written there in the background, and a later job restores it. See
-    sennit/checkpoint.hpp for the rules.
+    every `disk_every`-th version is also written there in the background, and a later job restores it.
+
+    Unless the option of that name is given, it is an error to find no version in the folder (`may_start_fresh`), to
+    have too few of the disks that wrote it (`may_lack_disks`), or to restore into a larger or smaller job (`may_grow`,
+    `may_shrink`). Each is also a variable, such as `SENNIT_MAY_START_FRESH=1`. See sennit/checkpoint.hpp for the rules.
     """
 
     # `allow_pickle` takes instances of any class, and encodes long lists in C; that gain in speed was not measured. It
@@ -77,11 +80,16 @@ class Checkpoint:
         allow_pickle: bool = False,
         folder: str | os.PathLike[str] | None = None,
         disk_every: int = 1,
+        may_start_fresh: bool = False,
+        may_lack_disks: bool = False,
+        may_grow: bool = False,
+        may_shrink: bool = False,
     ):
         self._job, self._allow_pickle = job, allow_pickle
         self._core = _core.Checkpoint(
             job._core, copies, name, b"" if folder is None else os.fsencode(folder), disk_every
         )
+        self._core.allow(may_start_fresh, may_lack_disks, may_grow, may_shrink)
         if folder is not None:
             job._checkpoints_on_disk.add(self)
 

@@ -70,6 +70,13 @@ std::uint64_t flush(CheckpointHandle& self) {
   });
 }
 
+void allow(CheckpointHandle& self, bool may_start_fresh, bool may_lack_disks, bool may_grow, bool may_shrink) {
+  self.get().allow({.may_start_fresh = may_start_fresh,
+                    .may_lack_disks = may_lack_disks,
+                    .may_grow = may_grow,
+                    .may_shrink = may_shrink});
+}
+
 void abort(CheckpointHandle& self) {
   self.run({}, Buffer::read, [](Checkpoint& checkpoint, const NamedBuffers&, const OnWait&) { checkpoint.abort(); });
 }
@@ -95,6 +102,7 @@ std::pair<int, int> protection(CheckpointHandle& self) {
 void define_checkpoints(py::module_& module) {
   py::class_<CheckpointHandle>(module, "Checkpoint")
       .def(py::init<EndpointHandle&, int, const std::string&, const std::string&, int>(), py::keep_alive<1, 2>())
+      .def("allow", &allow)
       .def("begin_save", &begin_save)
       .def("end_save", &end_save)
       .def("skip_alike", [](CheckpointHandle& self, bool skips) { self.get().skip_alike(skips); })

@@ -450,6 +450,7 @@ struct Checkpoint::State {
 Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make_process_bound<State>(job, options)) {
   if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
   if (options.disk_every < 1) throw Error(Errc::invalid_argument, "`disk_every` must be 1 or more");
+  allow(options);
   if (!state_->folder) return;
   job.ledger()->note_folder(state_->named, options.copies);
   state_->store.flush_with([weak = std::weak_ptr(state_)](const OnWait& on_wait) {
@@ -460,6 +461,15 @@ Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make
 Checkpoint::Checkpoint(Checkpoint&&) noexcept = default;
 Checkpoint& Checkpoint::operator=(Checkpoint&&) noexcept = default;
 Checkpoint::~Checkpoint() = default;
+
+void Checkpoint::allow(const CheckpointOptions& options) {
+  state_->owner.check();
+  const Settings& settings = state_->job.settings();
+  state_->store.allow({.start_fresh = options.may_start_fresh || settings.may_start_fresh,
+                       .lack_disks = options.may_lack_disks || settings.may_lack_disks,
+                       .grow = options.may_grow || settings.may_grow,
+                       .shrink = options.may_shrink || settings.may_shrink});
+}
 
 std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wait) {
   begin_save(buffers, on_wait);

@@ -68,6 +68,7 @@ void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   opening_.inverted_name = ~opening_.name;
   opening_.name_fault = static_cast<std::uint64_t>(store_.claim_name());
   opening_.vote = store_.vote();
+  opening_.allowed = store_.allowed();
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
   opening_.disk_every = store_.disk_every();

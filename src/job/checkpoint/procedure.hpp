@@ -44,6 +44,8 @@ class Procedure {
   const std::optional<Error>& refusal() const { return refusal_; }
   /// Whether the refusal is that the ranks named different checkpoints. Their group then belongs to none of those.
   bool names_differ() const { return opening_.name != ~opening_.inverted_name; }
+  /// After the first collective, what any rank's caller allows.
+  const Allowed& allowed() const { return opening_.allowed; }
 
  protected:
   Procedure(Store& store, const Seat& seat, StartCollective start)
@@ -53,6 +55,7 @@ class Procedure {
   /// field.
   struct Opening {
     Vote vote{};
+    Allowed allowed{};
     std::uint64_t saves = 0, restores = 0;
     std::uint64_t copies = 0, inverted_copies = 0;
     std::uint64_t name = 0, inverted_name = 0;  ///< The hash of the checkpoint's name.

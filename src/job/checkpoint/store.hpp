@@ -48,6 +48,11 @@ struct Vote {
   std::uint64_t knows_history = 0;
 };
 
+/// The four `may_` options, each 0 or 1. The ranks' are combined like a `Vote`.
+struct Allowed {
+  std::uint64_t start_fresh = 0, lack_disks = 0, grow = 0, shrink = 0;
+};
+
 enum class NameFault : std::uint8_t { none, too_many, in_use };
 
 class Store {
@@ -63,6 +68,10 @@ class Store {
   std::string title() const;
   /// Takes the name for as long as this store lasts. `follow` and `new_candidate` need that to have succeeded.
   NameFault claim_name();
+
+  /// What this rank's caller allows. A procedure goes by `Procedure::allowed`.
+  const Allowed& allowed() const { return allowed_; }
+  void allow(const Allowed& allowed) { allowed_ = allowed; }
 
   Vote vote() const;
   /// Whether true votes can have this result, in a job whose versions have at most `most_parts`.
@@ -99,6 +108,7 @@ class Store {
   std::string name_;
   std::uint64_t name_hash_, disk_every_;
   int copies_ = 0;
+  Allowed allowed_;
   Ledger::Flush flush_;
   /// The ledger reads the members above until this is destroyed.
   std::unique_ptr<Ledger::Claim> claim_;
