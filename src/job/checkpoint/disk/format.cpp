@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/random.hpp"
+#include "job/checkpoint/crc64.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -75,15 +76,36 @@ std::optional<Entry> Entry::parse(const std::string& name) {
   return std::nullopt;
 }
 
+std::string RollFile::name() const {
+  const std::string lead = fmt::format("job-{:016x}.epoch-{}.write-{}", roll.job, roll.epoch, roll.write);
+  if (kind == Kind::candidate) return fmt::format("candidate.{}.format-{}", lead, kFormat);
+  return fmt::format("{}.{}.disks-{}.quorum-{}.format-{}", kind == Kind::roll ? "roll" : fmt::format("token-{}", token),
+                     lead, disks_of(roll), quorum_of(roll), kFormat);
+}
+
+std::optional<RollFile> RollFile::parse(const std::string& name) {
+  WriteId roll{number_after(name, "job-", 16), number_after(name, "epoch-"), number_after(name, "write-")};
+  set_size(roll, number_after(name, "disks-"), number_after(name, "quorum-"));
+  const std::uint64_t token = number_after(name, "token-");
+  const bool has_size = roll.is_possible() && quorum_of(roll) <= disks_of(roll) && token < disks_of(roll);
+  for (const Kind kind : {Kind::candidate, Kind::token, Kind::roll}) {
+    const bool is_possible = kind == Kind::candidate ? roll.job != 0 && roll.job <= kMostJob : has_size;
+    if (const RollFile file{roll, kind, token}; is_possible && file.name() == name) return file;
+  }
+  return std::nullopt;
+}
+
 Listing::Listing(ReadableFiles& files, const Path& folder) {
   for (const std::string& name : files.list(folder)) {
     if (const std::optional<Entry> entry = Entry::parse(name)) entries.push_back(*entry);
+    if (const std::optional<RollFile> file = RollFile::parse(name)) rolls.push_back(*file);
     if (const std::uint64_t format = format_in(name); format > kFormat) later_format = std::max(later_format, format);
   }
 }
 
 void Listing::add(const Listing& other) {
   entries.insert(entries.end(), other.entries.begin(), other.entries.end());
+  rolls.insert(rolls.end(), other.rolls.begin(), other.rolls.end());
   later_format = std::max(later_format, other.later_format);
 }
 
@@ -98,6 +120,7 @@ WriteId Listing::latest_committed() const {
 std::uint64_t Listing::latest_job() const {
   std::uint64_t latest = 0;
   for (const Entry& entry : entries) latest = std::max(latest, entry.id.job);
+  for (const RollFile& file : rolls) latest = std::max(latest, file.roll.job);
   return latest;
 }
 
@@ -115,8 +138,21 @@ std::optional<std::uint64_t> team_of_sign(std::string_view name) {
   return name == sign_of_team(team) ? std::optional(team) : std::nullopt;
 }
 
+Path sign_of_checkpoint(const Path& named, const Path& folder) {
+  if (named.empty()) return {};
+  const std::string below = folder.lexically_relative(named);
+  return named / name_of_sign(extend_checksum(0, std::as_bytes(std::span(below))) | 1);
+}
+
+std::string name_of_sign(std::uint64_t number) { return fmt::format("saved-{:016x}.format-{}", number, kFormat); }
+
+std::uint64_t number_of_sign(std::string_view name) {
+  const std::uint64_t number = number_after(name, "saved-", 16);
+  return name == name_of_sign(number) ? number : 0;
+}
+
 void leave_sign(FileSystem& files, const Path& sign) try {
-  if (!sign.empty()) files.make_file(sign);
+  if (!sign.empty() && files.make_file(sign)) sync_folders_above(files, sign);
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::permission_denied && error.code() != std::errc::read_only_file_system) throw;
 }

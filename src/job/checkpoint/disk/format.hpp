@@ -7,13 +7,15 @@
 
 namespace sennit::checkpoint {
 
-/// The number in the names of entries. Formats 2 and 3 have kept it, since they only add what a reader may ignore.
+/// The number in the names of entries. Formats 2 to 4 have kept it, since they only add what a reader may ignore.
 inline constexpr std::uint64_t kFormat = 1;
 /// The highest number of a job in a folder. Adding to it does not overflow.
 inline constexpr std::uint64_t kMostJob = UINT64_MAX - (std::uint64_t{1} << 33);
 
 /// A job counts its attempts in these bits of `WriteId::write`. The others name its history.
 inline constexpr std::uint64_t kAttemptMask = (std::uint64_t{1} << 40) - 1;
+/// The highest of those bits says that the write has followed a roll, as all do from format 4 on.
+inline constexpr std::uint64_t kHasRoll = std::uint64_t{1} << 39;
 
 /// Names one attempt to write a version. The later attempt is the greater, and all zero stands for none.
 struct WriteId {
@@ -27,8 +29,35 @@ struct WriteId {
   bool is_possible() const;
   /// A job that finds nothing saved draws this, and all that go on from it keep it. Earlier releases wrote 0.
   std::uint64_t history() const { return write & ~kAttemptMask; }
+  bool has_roll() const { return (write & kHasRoll) != 0; }
   /// Never 0.
   std::uint64_t hash() const;
+};
+
+inline bool is_of_earlier_epoch(const WriteId& one, const WriteId& other) {
+  return std::pair(one.job, one.epoch) < std::pair(other.job, other.epoch);
+}
+
+// A roll is numbered among its job's writes. It has its quorum and its number of disks in the last two fields.
+inline std::uint64_t quorum_of(const WriteId& roll) { return roll.version; }
+inline std::uint64_t disks_of(const WriteId& roll) { return roll.parts; }
+inline void set_size(WriteId& roll, std::uint64_t disks, std::uint64_t quorum) {
+  roll.version = quorum;
+  roll.parts = disks;
+}
+
+/// An empty file of a roll, in a checkpoint's folder. roll.hpp says what they are for.
+struct RollFile {
+  enum class Kind : std::uint8_t { candidate, token, roll };
+
+  /// Returns nothing for any other name.
+  static std::optional<RollFile> parse(const std::string& name);
+  std::string name() const;
+  bool operator==(const RollFile&) const = default;
+
+  WriteId roll;  ///< A candidate's name leaves out the size.
+  Kind kind;
+  std::uint64_t token = 0;  ///< The number of a token, which is below that of the disks.
 };
 
 /// A name in a checkpoint's folder.
@@ -61,6 +90,7 @@ struct Listing {
   std::uint64_t latest_job() const;
 
   std::vector<Entry> entries;
+  std::vector<RollFile> rolls;
   std::uint64_t later_format = 0;  ///< The highest format of any entry that a later release has made, or 0.
 };
 
@@ -75,7 +105,12 @@ std::optional<std::uint64_t> team_of_folder(std::string_view name);
 /// A team's *sign* is an empty file in the user's folder, which says that the team has written there.
 std::string sign_of_team(std::uint64_t team);
 std::optional<std::uint64_t> team_of_sign(std::string_view name);
-/// Does nothing if the path is empty, or if the user may change only the folders beside it.
+/// A checkpoint's sign is another such file, which says that a version has been committed in that folder.
+Path sign_of_checkpoint(const Path& named, const Path& folder);
+/// The number in the name of a checkpoint's sign, or 0 for any other name.
+std::uint64_t number_of_sign(std::string_view name);
+std::string name_of_sign(std::uint64_t number);
+/// Makes and syncs it. Does nothing if the path is empty, or if the user may change only the folders beside it.
 void leave_sign(FileSystem& files, const Path& sign);
 
 /// The folder in which a file that a committed version lacks belongs. It may not exist yet.
