@@ -23,7 +23,7 @@ static const sennit::test::Scenarios kTable{
     // What is posted 3 s after a partition has healed must succeed.
     {.name = "lapsed_session_stays_awake", .seconds = 30, .script = R"sh(
       control py 40 lapsed_session.py plain
-      logged sennit sim faults --seed 1000642163554; has 0 VIOLATION
+      logged sennit sim faults --mode drawn --seed 1000642163554; has 0 VIOLATION
       py 40 lapsed_session.py one-way
     )sh"},
 

@@ -4,12 +4,7 @@
 
 namespace sennit::tool {
 
-/// `sennit sim faults`.
-void define_sim_faults(CLI::App& command);
-void define_sim_survival(CLI::App& command);
-void define_sim_elastic(CLI::App& command);
-void define_sim_notices(CLI::App& command);
-void define_sim_checkpoints(CLI::App& command);
-void define_sim_power_cuts(CLI::App& command);
+/// Adds `faults`, `survival` and the other seeded runs to `sennit sim`.
+void define_seeded_runs(CLI::App& sim);
 
 }  // namespace sennit::tool

@@ -42,8 +42,8 @@ void add_duration(CLI::App& command, const char* name, Duration& time, const cha
       ->check(CLI::PositiveNumber);
 }
 
-void print(const sim::Figures& figures, bool as_json) {
-  nlohmann::ordered_json json{{"simulated", true}};
+void print(const sim::Figures& figures, bool encrypted, bool as_json) {
+  nlohmann::ordered_json json{{"simulated", true}, {"encrypted", encrypted}};
   for (const auto& [name, value] : figures.list()) {
     if (value == std::floor(value)) {
       json[name] = static_cast<std::int64_t>(value);
@@ -62,7 +62,7 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
   getrusage(RUSAGE_SELF, &usage);
   figures.add("simulator_seconds", to_seconds(now() - start));
   figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss >> 10));
-  print(figures, as_json);
+  print(figures, options.settings.encrypt, as_json);
   if (!figures.all_right()) throw CLI::RuntimeError(1);
 }
 
@@ -281,12 +281,7 @@ void define_recovery(CLI::App& command) {
 
 const Command kSim("sim", "Run the shipped protocol code on a simulated cluster", [](CLI::App& sim) {
   sim.require_subcommand(1)->option_defaults()->always_capture_default();
-  define_sim_faults(*sim.add_subcommand("faults", "Check the promises under seeded faults"));
-  define_sim_survival(*sim.add_subcommand("survival", "Check collectives and recovery under seeded faults"));
-  define_sim_power_cuts(*sim.add_subcommand("power-cuts", "Check checkpoints on disk under seeded faults"));
-  define_sim_elastic(*sim.add_subcommand("elastic", "Check spares, growing, leaving and teams under seeded faults"));
-  define_sim_notices(*sim.add_subcommand("notices", "Check that notice ends the wait for a replacement"));
-  define_sim_checkpoints(*sim.add_subcommand("checkpoints", "Check saves and restores under seeded faults"));
+  define_seeded_runs(sim);
   define_peers(*sim.add_subcommand("peers", "What thousands of peers cost one process"));
   define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));
   define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));

@@ -176,10 +176,12 @@ class FaultRun {
 
 }  // namespace
 
-RunResult run_faults(std::uint64_t seed, std::FILE* trace) { return FaultRun(Plan::draw(seed), trace).run(); }
+RunResult run_faults(std::uint64_t seed, const RunOptions& options) {
+  return FaultRun(Plan::draw(seed, options.mode), options.trace).run();
+}
 
-RunResult run_suspension(std::uint64_t seed, std::FILE* trace) {
-  return FaultRun(with_suspension(Plan::draw(seed)), trace).run();
+RunResult run_suspension(std::uint64_t seed, const RunOptions& options) {
+  return FaultRun(with_suspension(Plan::draw(seed, options.mode)), options.trace).run();
 }
 
 }  // namespace sennit::sim

@@ -163,7 +163,7 @@ std::uint64_t any_magnitude(Random& random, std::uint64_t most) {
   return random.below((most >> random.below(std::bit_width(most) + 1)) + 1);
 }
 
-Plan Plan::draw(std::uint64_t seed) {
+Plan Plan::draw(std::uint64_t seed, Mode mode) {
   Random random(seed);
   Plan plan;
   plan.seed = seed;
@@ -202,6 +202,11 @@ Plan Plan::draw(std::uint64_t seed) {
   if (has_broken_relays(seed)) break_relays(plan, random);
   if (has_lanes(seed)) add_lanes(plan, random);
   if (has_bundles(seed)) add_bundles(plan, random);
+  for (ProcessOptions& process : plan.processes) {
+    Settings& settings = process.library.settings;
+    settings.encrypt = encrypts(mode, settings.encrypt);
+    process.socket.is_tapped = settings.encrypt;
+  }
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);
@@ -217,6 +222,7 @@ std::string Plan::describe() const {
       topology.hosts, topology.nodes_per_host, topology.link_gbit, topology.hosts_behind_trunk ? " and a trunk" : "",
       to_seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
       climate.duplication, climate.corruption, climate.reordering, climate.replay);
+  text += processes[0].library.settings.encrypt ? "encrypted\n" : "plain\n";
   if (detours)
     text +=
         fmt::format("detours on, {} of flows broken, {} rails\n", topology.path_faults.broken_flows, topology.rails);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/faults/mode.hpp"
 #include "sim/world/network_faults.hpp"
 #include "sim/world/process.hpp"
 #include "sim/world/topology.hpp"
@@ -61,7 +62,7 @@ inline constexpr std::uint64_t kFirstSeedWithDetours = 1'000'000'000'000;
 inline constexpr std::uint64_t kFirstSeedWithAccumulates = 5'000'000'000'000;
 
 struct Plan {
-  static Plan draw(std::uint64_t seed);
+  static Plan draw(std::uint64_t seed, Mode mode);
   /// Several lines, for people.
   std::string describe() const;
 

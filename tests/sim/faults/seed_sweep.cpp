@@ -64,7 +64,7 @@ struct Board {
     worker.seed = options.first_seed + index;
     ++worker.runs;
     setitimer(ITIMER_PROF, &kHang, nullptr);
-    const RunResult result = options.run(worker.seed, nullptr);
+    const RunResult result = options.run(worker.seed, {.mode = options.mode});
     worker.trace_hash += result.trace_hash;
     worker.marks.add(result.marks);
     if (!result.checker.empty()) board.report(worker.seed, result.checker, result.violation);

@@ -14,7 +14,8 @@ struct SeedSweepOptions {
   std::uint64_t runs = 1;
   unsigned jobs = 1;
   unsigned most_violations = 1;  ///< No more runs start after so many.
-  RunResult (*run)(std::uint64_t seed, std::FILE* trace) = run_faults;
+  Run run = run_faults;
+  Mode mode = Mode::drawn;
 };
 
 struct Finding {

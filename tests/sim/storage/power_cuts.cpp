@@ -263,8 +263,8 @@ class PowerCuts {
 
 }  // namespace
 
-RunResult run_power_cuts(std::uint64_t seed, std::FILE* trace) {
-  PowerCuts run(seed, trace);
+RunResult run_power_cuts(std::uint64_t seed, const RunOptions& options) {
+  PowerCuts run(seed, options.trace);
   try {
     run.run();
   } catch (const Violation& violation) {

@@ -18,9 +18,8 @@ CombinedPlan::CombinedPlan(std::uint64_t seed)
       encrypts_(random_.chance(0.2)),
       packet_bytes_(pick(random_, {512, 1472, 1472, 8972})),
       largest_collective_bytes_(pick(random_, {40'000, 40'000, 1'000'000})),
-      description_(fmt::format("a job of {} with hubs on {}, {} s for a core, packets of {} B{}", job_size_,
-                               all_are_hubs_ ? "every host" : "host 0", to_seconds(core_wait_), packet_bytes_,
-                               encrypts_ ? ", encrypted" : "")) {}
+      description_(fmt::format("a job of {} with hubs on {}, {} s for a core, packets of {} B", job_size_,
+                               all_are_hubs_ ? "every host" : "host 0", to_seconds(core_wait_), packet_bytes_)) {}
 
 // None of these faults is allowed to fail anything, so they come on top of those that the run draws.
 Topology CombinedPlan::reshape(Topology topology) {
@@ -54,7 +53,6 @@ ProcessOptions CombinedPlan::options_for(const Topology& topology, Node node) {
   started.add(topology.address_of(node));
   ProcessOptions options;
   options.library.directory = &started;
-  options.library.settings.encrypt = encrypts_;
   options.library.job_size = job_size_;
   options.library.phantom_peers = all_are_hubs_ || topology.host_of(node) == 0 ? job_size_ : 0;
   options.shares_liveness = true;

@@ -22,6 +22,7 @@ class CombinedPlan {
   Climate worsen(Climate climate);
   /// For the endpoint that starts at this node. The plan must outlive it.
   ProcessOptions options_for(const Topology& topology, Node node);
+  bool draws_encryption() const { return encrypts_; }
   std::size_t largest_collective_bytes() const { return largest_collective_bytes_; }
   std::string describe() const { return description_; }
 

@@ -43,12 +43,12 @@ Topology draw_topology(Random& random, std::uint32_t ranks_per_host, bool wide) 
 
 class SurvivalRun {
  public:
-  SurvivalRun(std::uint64_t seed, std::FILE* trace)
+  SurvivalRun(std::uint64_t seed, const RunOptions& options)
       : random_(seed),
         wide_(is_wide(seed)),
         ranks_per_host_(wide_ ? pick(random_, {1U, 1U, 2U, 5U}) : pick(random_, {1U, 1U, 2U, 3U})),
         combined_(CombinedPlan::draw(seed)),
-        world_(reshaped(draw_topology(random_, ranks_per_host_, wide_)), ~seed, Time(1h), trace),
+        world_(reshaped(draw_topology(random_, ranks_per_host_, wide_)), ~seed, Time(1h), options.trace),
         program_{.seed = seed,
                  .slots = world_.topology().hosts * ranks_per_host_,
                  .calls = pick(random_, {1U, 3U, 8U}),
@@ -63,9 +63,14 @@ class SurvivalRun {
         return &tables_.of(seed % 7 == 0 ? node : world_.topology().host_of(node));
       };
     }
-    if (!combined_) return;
-    program_.largest_collective_bytes = combined_->largest_collective_bytes();
-    program_.options_for = [this](Node node) { return combined_->options_for(world_.topology(), node); };
+    if (combined_) program_.largest_collective_bytes = combined_->largest_collective_bytes();
+    const bool encrypt = encrypts(options.mode, combined_ && combined_->draws_encryption());
+    world_.trace.say("{}", encrypt ? "encrypted" : "plain");
+    program_.options_for = [this, encrypt](Node node) {
+      ProcessOptions process = combined_ ? combined_->options_for(world_.topology(), node) : ProcessOptions();
+      process.library.settings.encrypt = encrypt;
+      return process;
+    };
   }
 
   /// The job then keeps a checkpoint, on machines of uneven sizes in half of the runs. Besides the faults at random
@@ -570,18 +575,20 @@ class SurvivalRun {
 
 }  // namespace
 
-RunResult run_survival(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).run(); }
+RunResult run_survival(std::uint64_t seed, const RunOptions& options) { return SurvivalRun(seed, options).run(); }
 
-RunResult run_elastic(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).made_elastic().run(); }
+RunResult run_elastic(std::uint64_t seed, const RunOptions& options) {
+  return SurvivalRun(seed, options).made_elastic().run();
+}
 
-RunResult run_notices(std::uint64_t seed, std::FILE* trace) {
-  SurvivalRun run(seed, trace);
+RunResult run_notices(std::uint64_t seed, const RunOptions& options) {
+  SurvivalRun run(seed, options);
   if (seed % 2 == 0) run.made_elastic();
   return run.with_notices().run();
 }
 
-RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace) {
-  return SurvivalRun(seed, trace).with_checkpoints().run();
+RunResult run_checkpoints(std::uint64_t seed, const RunOptions& options) {
+  return SurvivalRun(seed, options).with_checkpoints().run();
 }
 
 }  // namespace sennit::sim

@@ -4,21 +4,10 @@
 #include "sim/faults/lane_plan.hpp"
 #include "sim/faults/plan.hpp"
 #include "sim/faults/relay_plan.hpp"
-#include "sim/faults/seed_sweep.hpp"
+#include "sim/tests/expect_clean.hpp"
 
 namespace sennit::sim {
 namespace {
-
-SeedSweepResult expect_clean(SeedSweepOptions sweep) {
-  sweep.jobs = 4;
-  SeedSweepResult result = run_seed_sweep(sweep);
-  EXPECT_EQ(result.runs, sweep.runs);
-  for (const Finding& finding : result.findings) {
-    ADD_FAILURE() << finding.checker << " " << finding.violation << "\nreplay: sennit sim faults --seed "
-                  << finding.seed << " --trace";
-  }
-  return result;
-}
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
 
@@ -50,10 +39,7 @@ TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
   expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});
 }
 
-TEST(Faults, AJobThatIsSuspendedAndWakesRaggedlyFailsNothing) {
-  for (const Finding& finding : run_seed_sweep({.runs = 300, .run = run_suspension}).findings)
-    ADD_FAILURE() << "run_suspension(" << finding.seed << "): " << finding.checker << " " << finding.violation;
-}
+TEST(Faults, AJobThatIsSuspendedAndWakesRaggedlyFailsNothing) { expect_clean({.runs = 300, .run = run_suspension}); }
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailedPass) {

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <map>
 
-#include "sim/faults/seed_sweep.hpp"
 #include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/large_join.hpp"
 #include "sim/survival/large_recovery.hpp"
 #include "sim/survival/survival_run.hpp"
+#include "sim/tests/expect_clean.hpp"
 
 // Under the address sanitizer, recording a long stack for each allocation took a third of a run's time, and brought the
 // slowest seed near to being taken for a hang. A report still has the whole stack of the faulty access.
@@ -18,82 +18,62 @@ extern "C" const char* __asan_default_options() { return "malloc_context_size=4"
 namespace sennit::sim {
 namespace {
 
-constexpr unsigned kWorkers = 4;  ///< The processes among which a test shares its seeds.
-
 TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
-  const SeedSweepResult result = run_seed_sweep({.runs = 150, .jobs = kWorkers, .run = run_survival});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.runs = 150, .run = run_survival});
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
 TEST(Survival, ElasticJobsAndTeamsKeepTheirRulesUnderAnyFault) {
-  const SeedSweepResult result = run_seed_sweep({.runs = 150, .jobs = kWorkers, .run = run_elastic});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.runs = 150, .run = run_elastic});
   result.marks.for_each_of_elastic([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
 TEST(Survival, RanksWithNoticeDoNotWaitForALateReplacement) {
-  const SeedSweepResult result = run_seed_sweep({.runs = 60, .jobs = kWorkers, .run = run_notices});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.runs = 60, .run = run_notices});
   EXPECT_NE(result.marks.ranks_left, 0U);
 }
 
 TEST(Survival, SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines) {
-  const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .jobs = kWorkers, .run = run_survival});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  expect_clean({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
 }
 
 TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters) {
-  const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .jobs = kWorkers, .run = run_survival});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.first_seed = kFirstCombinedSeed, .runs = 100, .run = run_survival});
   const auto expect_reached = [](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; };
   result.marks.for_each_of_survival(expect_reached);
   result.marks.for_each_of_combined(expect_reached);
 }
 
 TEST(Survival, AVeryLossyLinkCostsNoOtherMachineItsPlace) {
-  const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 60, .jobs = kWorkers, .run = run_survival});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.first_seed = kFirstLossySurvivalSeed, .runs = 60, .run = run_survival});
   EXPECT_NE(result.marks.ranks_written_off, 0U);
 }
 
 TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
-  for (const std::uint64_t seed : {24, 347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
-    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
-  }
+  expect_clean_seeds(run_survival, {24, 347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}, kFirstCombinedSeed);
 }
 
 TEST(Survival, AMinorityWhoseProofIsLostStaysSafeThoughFlowsAreBroken) {
-  for (const std::uint64_t seed : {439, 1344}) {
-    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
-  }
+  expect_clean_seeds(run_survival, {439, 1344}, kFirstCombinedSeed);
 }
 
 TEST(Survival, AQuorumThatIsInTouchByADetourMayWriteAMemberOff) {
-  for (const std::uint64_t seed : {502714, 509925}) {
-    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
-  }
+  expect_clean_seeds(run_survival, {502714, 509925}, kFirstCombinedSeed);
 }
 
-TEST(Survival, AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce) { EXPECT_EQ(run_checkpoints(1009).violation, ""); }
+TEST(Survival, AnEpochThatBeginsWithAnAccusedMemberEndsAtOnce) { expect_clean_seeds(run_checkpoints, {1009}); }
 
 TEST(Checkpoints, AReplacementKnowsThatNothingWasSavedOnceARestoreHasReturned) {
-  EXPECT_EQ(run_checkpoints(52'005'786).violation, "");
+  expect_clean_seeds(run_checkpoints, {52'005'786});
 }
 
 TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
-  for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
-    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
-  }
+  expect_clean_seeds(run_survival, {8133, 23499, 26985, 27305}, kFirstCombinedSeed);
 }
 
 TEST(Survival, ExitQueriesAndNoticesCauseNoPacketStorm) {
   for (const std::uint64_t seed : {1443, 1565, 4816}) {
-    const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});
-    EXPECT_TRUE(result.findings.empty()) << "seed " << kFirstCombinedSeed + seed;
+    expect_clean({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});
   }
 }
 
@@ -102,10 +82,7 @@ TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
   constexpr std::uint64_t kBatch = 150, kMostSeeds = 5 * kBatch;
   std::map<std::string, std::uint64_t> reached;
   for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {
-    const SeedSweepResult result =
-        run_seed_sweep({.first_seed = seed, .runs = kBatch, .jobs = kWorkers, .run = run_checkpoints});
-    for (const Finding& finding : result.findings)
-      ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+    const SeedSweepResult result = expect_clean({.first_seed = seed, .runs = kBatch, .run = run_checkpoints});
     result.marks.for_each_of_checkpoints([&](const char* name, std::uint64_t count) { reached[name] += count; });
     if (std::ranges::all_of(reached, [](const auto& mark) { return mark.second != 0; })) break;
   }
@@ -113,9 +90,7 @@ TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
 }
 
 TEST(Checkpoints, NoVersionIsLostOrMixedWhenAlikeBuffersAreSkipped) {
-  const SeedSweepResult result =
-      run_seed_sweep({.first_seed = kFirstAlikeSeed, .runs = 40, .jobs = kWorkers, .run = run_checkpoints});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const SeedSweepResult result = expect_clean({.first_seed = kFirstAlikeSeed, .runs = 40, .run = run_checkpoints});
   EXPECT_NE(result.marks.restores_returned, 0U);
 }
 
@@ -131,10 +106,7 @@ TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {
 TEST(Survival, HoldsWhenReportsOnlyNameTheirTables) {
   for (const auto& [first, runs] :
        {std::pair{0UL, 150U}, {kFirstWideSurvivalSeed, 6U}, {kFirstLossySurvivalSeed, 30U}}) {
-    const SeedSweepResult result = run_seed_sweep(
-        {.first_seed = first + kFirstSurvivalSeedWithTables, .runs = runs, .jobs = kWorkers, .run = run_survival});
-    for (const Finding& finding : result.findings)
-      ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+    expect_clean({.first_seed = first + kFirstSurvivalSeedWithTables, .runs = runs, .run = run_survival});
   }
 }
 
@@ -169,9 +141,7 @@ TEST(LargeRecovery, FindsASilentRackInOneTimeout) {
 }
 
 TEST(Survival, SeedsThatOnceFailedPass) {
-  for (const std::uint64_t seed : {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857}) {
-    EXPECT_EQ(run_survival(seed).violation, "") << "seed " << seed;
-  }
+  expect_clean_seeds(run_survival, {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857});
 }
 
 TEST(Survival, ARunReplaysFromItsSeed) { EXPECT_EQ(run_survival(7).trace_hash, run_survival(7).trace_hash); }

@@ -26,8 +26,7 @@ class Program : public messaging::Sink {
 
 struct ProcessOptions {
   /// Its key is replaced, and an incarnation of 0 by a seeded one.
-  /// A plan that wants encryption says so.
-  reliable::Options library{.settings = {.encrypt = false}, .job_key = Secret({})};
+  reliable::Options library{.job_key = Secret({})};
   /// The incarnation that the application names for a node, or 0.
   std::function<std::uint64_t(Node)> named_incarnation;
   std::size_t most_expanded_peers = messaging::kMostExpandedPeers;

@@ -76,10 +76,15 @@ void Socket::emit(const Burst& burst) {
       const ConstBytes part = rest.first(std::min(rest.size(), burst.packet_bytes - packet->bytes.size()));
       packet->bytes.insert(packet->bytes.end(), part.begin(), part.end());
       rest = rest.subspan(part.size());
-      if (packet->bytes.size() == burst.packet_bytes) world_.network.send(*std::exchange(packet, nullptr));
+      if (packet->bytes.size() == burst.packet_bytes) put_on_wire(*std::exchange(packet, nullptr));
     }
   }
-  if (packet != nullptr) world_.network.send(*packet);
+  if (packet != nullptr) put_on_wire(*packet);
+}
+
+void Socket::put_on_wire(Packet& packet) {
+  if (wiretap_) wiretap_->read(node_, packet.bytes);
+  world_.network.send(packet);
 }
 
 bool Socket::offer(Packet& packet) {

@@ -7,6 +7,7 @@
 
 #include "sennit/datagram_provider.hpp"
 #include "sim/world/clock.hpp"
+#include "sim/world/wiretap.hpp"
 #include "sim/world/world.hpp"
 
 namespace sennit::sim {
@@ -19,6 +20,7 @@ struct SocketOptions {
   Clock clock;                       ///< by this clock, which is also the library's.
   bool has_lanes = false;
   double lane_refusal = 0;  ///< The chance that a lane must offer a burst again, so that others overtake it.
+  bool is_tapped = false;   ///< Whether a `Wiretap` reads all that it sends.
 };
 
 class Socket : public DatagramProvider, private Listener {
@@ -59,6 +61,7 @@ class Socket : public DatagramProvider, private Listener {
  private:
   class Lane;
 
+  void put_on_wire(Packet& packet);
   bool offer(Packet& packet) override;
   /// Like a kernel, the buffer charges a small packet for more than its bytes.
   std::size_t charge(const Packet& packet) const {
@@ -79,6 +82,7 @@ class Socket : public DatagramProvider, private Listener {
   std::size_t waiting_bytes_ = 0;
   ProviderDrops drops_;
   double work_ = 0;
+  std::unique_ptr<Wiretap> wiretap_ = options_.is_tapped ? std::make_unique<Wiretap>() : nullptr;
 };
 
 }  // namespace sennit::sim

@@ -91,25 +91,26 @@ static const sennit::test::Scenarios kTable{
      .cores = 4,
      .open = "A live peer is given up where a cut that has a detour meets 30% loss and a pause",
      .script = R"sh(
-      trial() { logged sennit sim faults --violations 100 --seed "$@"; control has + "simulated runs"; has 0 VIOLATION; }
+      trial() { logged sennit sim faults --mode drawn --violations 100 --seed "$@"; control has + "simulated runs"; has 0 VIOLATION; }
       each trial 2000641002479 2000642001835 2000642011501 2000000002797 2000777006253 2000777036871 2000991015696 \
         2000991018435 2000563004110 2000563011008 "2000641000001 --runs 4000 --jobs $(nproc)"
     )sh"},
 
     // Simulated: a receive from any peer matches, when its owner wakes from a pause of 4.8 s, the start of a dead
     // sender's message. A change of timing may make this seed another run.
-    {.name = "unread_message_delays_error", .script = "each 'logged sennit sim faults --seed' 7105556 82167780"},
+    {.name = "unread_message_delays_error",
+     .script = "each 'logged sennit sim faults --mode drawn --seed' 7105556 82167780"},
 
     // journal/late-errors.md describes most of the next four. A change of timing may make a seed another run.
     {.name = "long_cut_fails_peer_early",
      .open = "At 5% loss, a peer is given up 4.2 s into a cut",
-     .script = "logged sennit sim faults --seed 1343071379"},
+     .script = "logged sennit sim faults --mode drawn --seed 1343071379"},
     {.name = "lossy_send_without_reordering_crawls",
      .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
-     .script = "logged sennit sim faults --seed 840308070"},
+     .script = "logged sennit sim faults --mode drawn --seed 840308070"},
     {.name = "untraced_seed_breaks_promise",
      .open = "Amid heavy loss, a waiter that was paused gives a paused peer up too early",
-     .script = "logged sennit sim faults --seed 1871000071"},
+     .script = "logged sennit sim faults --mode drawn --seed 1871000071"},
     {.name = "starved_gather_fails_on_some_seeds",
      .open = "A gather to a root that takes 6 ms to send a packet fails in about one of 45 runs",
      .script = kFigure + R"sh(
@@ -119,17 +120,17 @@ static const sennit::test::Scenarios kTable{
 
     {.name = "rare_seeds_break_deadlines",
      .cases = {"1731058619", "731058769"},
-     .script = "logged sennit sim faults --seed $1"},
+     .script = "logged sennit sim faults --mode drawn --seed $1"},
     {.name = "rare_seeds_give_up_live_peers",
      .cases = {"2000731058667", "3000731071849"},
      .open = "A live peer is given up among broken flows and dead relays, or when heavy loss joins two outages",
-     .script = "logged sennit sim faults --seed $1"},
+     .script = "logged sennit sim faults --mode drawn --seed $1"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
-     .script = "each 'logged sennit sim checkpoints --seed' 33051774 33069777"},
+     .script = "each 'logged sennit sim checkpoints --mode drawn --seed' 33051774 33069777"},
 
     // Simulated: a process is paused or dead, and others that had pinged it must keep their leases.
     {.name = "stopped_contact_blocks_port",
-     .script = "each 'logged sennit sim faults --seed' 1692007026 1692008300 1692008758"},
+     .script = "each 'logged sennit sim faults --mode drawn --seed' 1692007026 1692008300 1692008758"},
 
     // Simulated: two machines have 1,024 idle sessions, and 32 pairs of ports are cut.
     {.name = "idle_pair_of_ports_is_reported_late",
