@@ -55,6 +55,24 @@ class Bench {
       require(written.as<float>()[i] == values[i] && summed.as<float>()[i] == values[i] * static_cast<float>(sums));
   }
 
+  void time_digests(std::size_t size_bytes) {
+    const MemoryRegion summed = job_.domain().allocate(size_bytes), words = job_.domain().allocate(16);
+    const RemoteAddress to_sum = of_other(summed), tally = of_other(words);
+    const std::vector<float> values(size_bytes / sizeof(float), 1);
+    const std::uint64_t zero = 0;
+    int sums = 0;
+    const auto add = [&](const Accumulation& how) {
+      ++sums;
+      one_sided([&] { return endpoint_.write(other_, tally, bytes_of(zero)); });
+      one_sided([&] { return endpoint_.accumulate(other_, to_sum, values, how); });
+    };
+    race(
+        fmt::format("tally with a digest of {} B, beside one without", size_bytes),
+        [&] { add({.type = AtomicType::f32, .once = tally, .values_may_differ = true}); },
+        [&] { add({.type = AtomicType::f32, .once = tally, .digest = tally + 8}); });
+    for (const float sum : summed.as<float>()) require(job_.rank() == 0 || sum == static_cast<float>(sums));
+  }
+
   void time_face(const Face& face) {
     const MemoryRegion region = job_.domain().allocate(face.rows * face.pitch * sizeof(float));
     float* const inner = region.as<float>().data();
@@ -190,7 +208,9 @@ int main(int argc, char** argv) try {
   Bench bench(job, seconds);
   if (job.rank() == 0) fmt::print("| | baseline, us | us | relative speed |\n|---|---|---|---|\n");
   for (const std::size_t size : sizes) {
-    if (size >= sizeof(float)) bench.time_accumulates(size / sizeof(float) * sizeof(float));
+    if (size < sizeof(float)) continue;
+    bench.time_accumulates(size / sizeof(float) * sizeof(float));
+    bench.time_digests(size / sizeof(float) * sizeof(float));
   }
   for (const std::size_t size : face_sizes) {
     for (const std::size_t width : widths) {

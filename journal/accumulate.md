@@ -17,10 +17,28 @@ needs each image added exactly once, although its sender may die in the middle, 
 | Keep the whole operand at the target, and apply it when all has come | It takes an image of memory for each sender and a second pass through it, and still needs a record of which shots are in. Not built. |
 | **A tally in the target's memory, which counts the elements that are done** | Chosen. It costs a load and a store for each 16 KiB. Any rank can finish what another began, two at once do no harm, and it lies in the program's own memory, so a checkpoint holds it. |
 
-The price is that a shot whose two computations differ in rounding gets some elements from each, as the scenario `tally_mixes_computations` shows (K130).
+With a tally alone, a shot whose two computations differed in rounding got some elements from each, and nobody was told (K130).
 
-No target with bounded memory can avoid that. When the first sender dies, the rest of its values die with it, so a result from one computation would have to be the second's. The elements that are done would then have to be taken back, and a rounded sum, a minimum or a maximum cannot be.
-So the target would have to keep, for each accumulate under way, all of its values or all that they replaced. That is the table's first row, and its size is the sender's choice. To refuse the second accumulate would leave half of a shot in the image for good.
+No target with bounded memory can finish such a shot from one computation. When the first sender dies, the rest of its values die with it, so a result from one computation would have to be the second's. The elements that are done would then have to be taken back, and a rounded sum, a minimum or a maximum cannot be.
+So the target would have to keep, for each accumulate under way, all of its values or all that they replaced. That is the table's first row, and its size is the sender's choice.
+
+## Telling two computations apart
+
+To refuse the second accumulate leaves half of a shot in the image, which was first taken for a reason not to. But only the program knows whether that or a mixture is worse.
+An independent study of 9eaccee6, made by a model, proposed a digest of the values, and an option that waives it. The question was where to keep it, since programs have given each tally exactly one word, and have those in checkpoints.
+
+| option | |
+|---|---|
+| The word after the tally | The study's design. It would overwrite the next tally of an array, with no error. |
+| The tally's upper bits, while it is part way | Old programs would run, but `tally < count` would then take an unfinished shot for a finished one. |
+| A table in the target's library | No checkpoint would hold it, so it would be absent or stale after a restore. |
+| **A second word that the caller names** | Chosen. Stored tallies keep their layout and meaning, and the library writes no word that it was not given. |
+
+A tally with neither `digest` nor `values_may_differ` is refused at the call. To refuse it only when it is part way would let more programs run, and break them in their first failure.
+A stored tally that is 0 or full works with a new digest word. One that is part way has no digest, so only `values_may_differ` finishes it.
+
+The digest is ISA-L's CRC-64, taken before the domain's lock. A CRC is no defence against a peer that lies, which could write the image anyway. The scenario `tally_mixes_computations` and
+`AccumulatesFinishOnlyWhatTheSameValuesBegan` test it. The farm and the night use no tallies of this kind.
 
 ## Speed
 

@@ -24,10 +24,6 @@ Strides strides_from(const sennit_strides* given) {
   return {given->element_size, std::span(dimensions).first(given->dimension_count)};
 }
 
-Accumulation accumulation_of(const sennit_op& op, const sennit_type& type, const sennit_remote* once) {
-  return {narrowed<AtomicOp>(op), narrowed<AtomicType>(type), once ? std::optional(remote_of(*once)) : std::nullopt};
-}
-
 /// The options and the buffer of one call, as C++ takes them.
 class Call {
  public:
@@ -56,6 +52,14 @@ class Call {
             .untagged = has(SENNIT_UNTAGGED),
             .quiet = has(SENNIT_QUIET),
             .multi_min_free = has(SENNIT_MULTI_RECEIVE) ? std::optional(options_.multi_min_free) : std::nullopt};
+  }
+
+  Accumulation accumulating(const sennit_op& op, const sennit_type& type, const sennit_remote* once) const {
+    return {.op = narrowed<AtomicOp>(op),
+            .type = narrowed<AtomicType>(type),
+            .once = once ? std::optional(remote_of(once[0])) : std::nullopt,
+            .digest = once && has(SENNIT_HAS_DIGEST) ? std::optional(remote_of(once[1])) : std::nullopt,
+            .values_may_differ = has(SENNIT_VALUES_MAY_DIFFER)};
   }
 
   /// Calls `use(list)` with the buffer, which is one range or an array of pieces.
@@ -194,7 +198,7 @@ int sennit_accumulate(sennit_endpoint* endpoint, int to, sennit_remote target, s
   const Call call(endpoint, options);
   return call.with_buffer<const std::byte>(data, size, [&](const ConstIoVec& list) {
     return call.post(&Endpoint::accumulate, &Endpoint::async_accumulate, Peer(to), remote_of(target), list,
-                     accumulation_of(op, type, once), call.sending());
+                     call.accumulating(op, type, once), call.sending());
   });
 }
 
@@ -250,6 +254,6 @@ int sennit_accumulate_strided(sennit_endpoint* endpoint, int to, sennit_remote t
   Call call(endpoint, options);
   return call.with_array<const std::byte>(data, strides, remote_strides, [&](const ConstIoVec& array) {
     return call.post(&Endpoint::accumulate, &Endpoint::async_accumulate, Peer(to), remote_of(target), array,
-                     accumulation_of(op, type, once), call.sending());
+                     call.accumulating(op, type, once), call.sending());
   });
 }

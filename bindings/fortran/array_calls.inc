@@ -76,7 +76,7 @@ interface
     integer(c_int), intent(out), optional :: error
   end subroutine
 
-  subroutine sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error) &
+  subroutine sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error, digest, differs) &
       bind(c, name="sennit_fortran_accumulate")
     import
     type(sennit_job), intent(in) :: job
@@ -84,7 +84,8 @@ interface
     type(sennit_remote), intent(in) :: remote
     type(*), intent(in), asynchronous :: data(..)
     integer(c_int), intent(in), optional :: op
-    type(sennit_remote), intent(in), optional :: once
+    type(sennit_remote), intent(in), optional :: once, digest
+    logical(c_bool), value :: differs
     type(*), intent(in), optional :: section(..), array(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error

@@ -348,7 +348,7 @@ void sennit_fortran_write(sennit_job* const* job, int to, const sennit_remote* r
 
 void sennit_fortran_accumulate(sennit_job* const* job, int to, const sennit_remote* remote, Array* data, const int* op,
                                const sennit_remote* once, Array* section, Array* array, sennit_request** request,
-                               int* error) {
+                               int* error, const sennit_remote* digest, bool values_may_differ) {
   transmit(*data, request, error, [&](const void* first, const sennit_strides* strides, const sennit_options* options) {
     const Target target(*remote, section, array, *data);
     const sennit_op combining = op != nullptr ? op_of(*op) : SENNIT_SUM;
@@ -358,8 +358,14 @@ void sennit_fortran_accumulate(sennit_job* const* job, int to, const sennit_remo
       require(combining == SENNIT_SUM, "an accumulate can only add complex numbers");
       type = type == SENNIT_COMPLEX64 ? SENNIT_F32 : SENNIT_F64;
     }
+    require(digest == nullptr || once != nullptr, "a digest belongs to a tally: give `once` too");
+    const std::array words{once != nullptr ? *once : sennit_remote{}, digest != nullptr ? *digest : sennit_remote{}};
+    sennit_options flagged = *options;
+    if (digest != nullptr) flagged.flags |= SENNIT_HAS_DIGEST;
+    if (values_may_differ) flagged.flags |= SENNIT_VALUES_MAY_DIFFER;
     return sennit_accumulate_strided(opened(job), to, target.first(), target.strides(), combining,
-                                     static_cast<sennit_type>(type), first, strides, once, options);
+                                     static_cast<sennit_type>(type), first, strides,
+                                     once != nullptr ? words.data() : nullptr, &flagged);
   });
 }
 

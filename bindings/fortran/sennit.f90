@@ -216,18 +216,25 @@ contains
 
   ! `op` is SENNIT_SUM unless you give it. `once` is a tally, an integer(8) of that peer's which starts at 0.
   ! Accumulates that name it together update each element at most once. It counts a complex number as two.
-  subroutine sennit_accumulate(job, to, remote, data, op, once, section, array, request, error)
+  ! It needs `digest`, a second integer(8) there, by which other values are refused while the tally is part way, or else
+  ! `values_may_differ=.true.`.
+  subroutine sennit_accumulate(job, to, remote, data, op, once, section, array, request, error, digest, values_may_differ)
     type(sennit_job), intent(in) :: job
     integer(c_int), value :: to
     type(sennit_remote), intent(in) :: remote
     type(*), intent(in), asynchronous, target :: data(..)
     integer(c_int), intent(in), optional :: op
-    type(sennit_remote), intent(in), optional :: once
+    type(sennit_remote), intent(in), optional :: once, digest
+    logical, intent(in), optional :: values_may_differ
+    logical(c_bool) :: differs
     type(*), intent(in), optional, target :: section(..), array(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
     if (.not. is_exact(section, error)) return
-    if (is_exact(data, error)) call sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error)
+    if (.not. is_exact(data, error)) return
+    differs = .false.
+    if (present(values_may_differ)) differs = values_may_differ
+    call sennit_c_accumulate(job, to, remote, data, op, once, section, array, request, error, digest, differs)
   end subroutine
 
   subroutine broadcast_any(job, values, root, error)

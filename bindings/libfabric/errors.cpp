@@ -79,6 +79,8 @@ int to_fi_errno(Errc code) {
     case Errc::system:           return FI_EIO;
     case Errc::data_lost:        return FI_EIO;
     case Errc::ambiguous_restart:
+    case Errc::values_differ:
+    case Errc::overtaken:
     case Errc::device_memory:    return FI_EINVAL;
   }
   // clang-format on

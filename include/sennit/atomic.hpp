@@ -70,7 +70,13 @@ struct Accumulation {
   /// A *tally*: a `uint64_t` in any region of the same peer, which starts at 0 and counts the elements that are done.
   /// Accumulates that name the same tally and the same target together update each element at most once, whoever sends
   /// them. So one that has failed, or whose sender has died, can be repeated until it succeeds.
+  /// It needs `digest` or `values_may_differ`, or the call is refused with `values_differ`.
   std::optional<RemoteAddress> once{};
+  /// Another `uint64_t` of that peer's, for this tally alone. The accumulate that begins the tally leaves a digest of
+  /// its values there. One with other values then fails with `values_differ` while the tally is part way.
+  std::optional<RemoteAddress> digest{};
+  /// Lets each element have the value of whichever accumulate reaches it first. `digest` is then not used.
+  bool values_may_differ = false;
 };
 
 }  // namespace sennit

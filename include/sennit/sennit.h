@@ -51,7 +51,9 @@ enum sennit_error {
   SENNIT_SYSTEM,
   SENNIT_DATA_LOST,
   SENNIT_AMBIGUOUS_RESTART,
-  SENNIT_DEVICE_MEMORY
+  SENNIT_DEVICE_MEMORY,
+  SENNIT_VALUES_DIFFER,
+  SENNIT_OVERTAKEN
 };
 
 enum sennit_outcome { SENNIT_HAPPENED, SENNIT_DID_NOT_HAPPEN, SENNIT_MAY_HAVE_HAPPENED };
@@ -134,7 +136,9 @@ enum sennit_flag {
   SENNIT_MULTI_RECEIVE = 64,
   SENNIT_PIECES = 128, /* The buffer is an array of `sennit_piece`, and its size is their count. */
   SENNIT_BUFFERED = 256,
-  SENNIT_BUFFER_RELEASED = 512 /* In the last completion of a multi-receive. */
+  SENNIT_BUFFER_RELEASED = 512, /* In the last completion of a multi-receive. */
+  SENNIT_HAS_DIGEST = 1024,     /* An accumulate's `once` is an array of two: the tally, and the place of its digest. */
+  SENNIT_VALUES_MAY_DIFFER = 2048
 };
 
 typedef struct sennit_endpoint sennit_endpoint;
@@ -377,7 +381,8 @@ int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const 
 int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size,
                       const sennit_options* options);
 /* As `Endpoint::accumulate`: a write of any size that combines its values with the target's. `once` is null, or a
- * tally, with which repeats of it update no element twice. */
+ * tally, with which repeats of it update no element twice. A tally needs one of the flags SENNIT_HAS_DIGEST and
+ * SENNIT_VALUES_MAY_DIFFER, which `Accumulation` in sennit/atomic.hpp explains. */
 int sennit_accumulate(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type,
                       const void* data, size_t size, const sennit_remote* once, const sennit_options* options);
 /* On `count` elements. `operand` and `compare` are copied; `result`, unless null, gets the values from before. */

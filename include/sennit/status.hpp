@@ -48,6 +48,8 @@ enum class Errc : std::uint8_t {
 
   ambiguous_restart,  ///< `AddressVector::restarted` cannot tell which incarnation is meant. Give it an `Identity`.
   device_memory,      ///< A buffer is in a GPU's memory, which the CPU cannot touch.
+  values_differ,      ///< An accumulate might finish what other values began. See `Accumulation::digest`.
+  overtaken,          ///< In Python, a receive has a message that was given up after a later one had been shown.
 };
 
 /// What a failed operation did at its peer.

@@ -73,6 +73,16 @@ Texts texts_of(Errc code) {
                 "`sennit_restarted_as` with its `sennit_own_identity`), or receive those messages first");
     SENNIT_CASE(device_memory,
                 "the buffer is in a GPU's memory, which the CPU cannot touch; copy it to host memory, and pass that");
+    SENNIT_CASE(values_differ,
+                "the accumulate could mix two computations: its tally has no digest, or is part way and was not begun "
+                "with these values and that digest; add `digest`, a second uint64 of the peer's (in C, `once[1]` with "
+                "SENNIT_HAS_DIGEST), and repeat the same values, or accept a mixture by `values_may_differ` (in C, "
+                "SENNIT_VALUES_MAY_DIFFER)");
+    SENNIT_CASE(
+        overtaken,
+        "this message is in the buffer, but out of order: its own receive was closed, dropped or cancelled after "
+        "a later message had been shown; wait for that receive, close it before you take a later one's result, "
+        "or write `except sennit.Overtaken` and use the message");
   }
 #undef SENNIT_CASE
   return {"unknown", "an unknown error"};

@@ -317,9 +317,9 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
 }
 
 Status Messenger::accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
-                             const SendOptions& options) {
+                             const SendOptions& options, std::uint64_t digest) {
   if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
-  return parts_->initiator.accumulate(to, target, data, how, options);
+  return parts_->initiator.accumulate(to, target, data, how, options, digest);
 }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,

@@ -108,8 +108,9 @@ class Messenger final : public TransportClient {
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);
+  /// One with `Accumulation::digest` needs the result of `digest_of` too.
   Status accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
-                    const SendOptions& options);
+                    const SendOptions& options, std::uint64_t digest = 0);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
                 Posting posting = Posting::normal);
 

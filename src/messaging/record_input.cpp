@@ -23,6 +23,7 @@ bool plausible(const Failed& control_message) {
     case Errc::out_of_bounds:
     case Errc::access_denied:
     case Errc::misaligned:
+    case Errc::values_differ:
     case Errc::unsupported:
     case Errc::invalid_argument:
     case Errc::peer_closed:

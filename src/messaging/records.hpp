@@ -117,11 +117,18 @@ struct AtomicFields {
 };
 
 struct AccumulateFields {
+  /// The place of a `uint64_t` at the target.
+  struct Word {
+    RegionKey key;
+    std::uint64_t offset;
+  };
+
   AtomicOp op;
   AtomicType type;
   std::uint8_t has_tally;
-  RegionKey tally_key;
-  std::uint64_t tally_offset;
+  Word tally;
+  Word digest_at;
+  std::uint64_t digest;  ///< That of the values, or 0 if they may differ from those that began the tally.
 };
 
 /// Begins the strides. A `Dimension` for each of their levels follows, innermost first.
@@ -230,6 +237,7 @@ struct Adopted {
 
 #pragma pack(pop)
 
+static_assert(1 + sizeof(RmaFields) + 2 * sizeof(std::uint64_t) + sizeof(AccumulateFields) <= kMaxRecordHeader);
 static_assert(1 + sizeof(StridesFields) + Limits::dimensions * sizeof(Dimension) <= kMaxRecordHeader);
 
 constexpr bool draws_response(RecordKind kind) {

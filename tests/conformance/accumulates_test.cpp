@@ -74,7 +74,7 @@ TEST_P(Conformance, AccumulatesThatShareATallyCountOnce) {
     // As a sender that died would have left them.
     std::copy_n(shot.begin(), kDone, image.as<std::uint64_t>().begin());
     tally.as<std::uint64_t>()[0] = kDone;
-    const Accumulation how{.type = AtomicType::u64, .once = rank.from(0, tally.remote())};
+    const Accumulation how{.type = AtomicType::u64, .once = rank.from(0, tally.remote()), .values_may_differ = true};
     const RemoteAddress remote = rank.from(0, image.remote());
     for (int i = 0; i < 2; ++i)
       EXPECT_EQ(rank.endpoint.async_accumulate(Peer(0), remote, shot, how).wait().status, Errc::ok);
@@ -82,6 +82,51 @@ TEST_P(Conformance, AccumulatesThatShareATallyCountOnce) {
     if (rank.id != 0) return;
     EXPECT_TRUE(std::ranges::equal(image.as<std::uint64_t>(), shot));
     EXPECT_EQ(tally.as<std::uint64_t>()[0], kCount);
+  });
+}
+
+TEST_P(Conformance, AccumulatesFinishOnlyWhatTheSameValuesBegan) {
+  run(2, [](Rank& rank) {
+    constexpr std::size_t kCount = 20'003, kDone = 7'001;
+    const MemoryRegion image = rank.domain.allocate(8 * kCount), state = rank.domain.allocate(24);
+    const RemoteAddress remote = rank.from(1, image.remote()), tally = rank.from(1, state.remote());
+    const std::vector<std::uint64_t> shot = words(kCount, 1);
+    std::vector<std::uint64_t> other = shot;
+    other.back() ^= 1;
+    const Accumulation how{.type = AtomicType::u64, .once = tally, .digest = tally + 8};
+    const auto add = [&](const std::vector<std::uint64_t>& values, const Accumulation& terms, Errc expected) {
+      if (rank.id == 0) {
+        const Status status = rank.endpoint.async_accumulate(Peer(1), remote, values, terms).wait().status;
+        EXPECT_EQ(status, expected);
+        EXPECT_EQ(status.outcome(), Status(expected).outcome());
+      }
+      rank.barrier();
+    };
+    // Checks the image, and then makes it what a sender that died, or a checkpoint of that moment, would have left.
+    const auto expect_and_go_back = [&](const std::vector<std::uint64_t>& values, bool keeps_digest) {
+      if (rank.id == 1) {
+        EXPECT_TRUE(std::ranges::equal(image.as<std::uint64_t>(), values));
+        EXPECT_EQ(state.as<std::uint64_t>()[0], kCount);
+        EXPECT_EQ(state.as<std::uint64_t>()[2], 0U);
+        std::ranges::fill(image.as<std::uint64_t>().subspan(kDone), 0);
+        state.as<std::uint64_t>()[0] = kDone;
+        if (!keeps_digest) state.as<std::uint64_t>()[1] = 0;
+      }
+      rank.barrier();
+    };
+    add(shot, {.type = AtomicType::u64, .once = tally}, Errc::values_differ);
+    add(shot, {.type = AtomicType::u64, .digest = tally}, Errc::invalid_argument);
+    add(shot, {.type = AtomicType::u64, .once = tally, .digest = tally}, Errc::invalid_argument);
+    add(shot, {.type = AtomicType::u64, .once = tally, .digest = tally + 24}, Errc::out_of_bounds);
+    add(shot, how, Errc::ok);
+    add(other, how, Errc::ok);  // A full tally takes nothing more.
+    expect_and_go_back(shot, true);
+    add(other, how, Errc::values_differ);
+    add(shot, how, Errc::ok);
+    expect_and_go_back(shot, false);  // As a tally that was stored before there were digests.
+    add(shot, how, Errc::values_differ);
+    add(other, {.type = AtomicType::u64, .once = tally, .values_may_differ = true}, Errc::ok);
+    expect_and_go_back(other, false);
   });
 }
 
@@ -98,6 +143,9 @@ TEST_P(Conformance, AccumulatesThatAreRefusedChangeNothing) {
       EXPECT_EQ(status.outcome(), Outcome::did_not_happen);
       return status;
     };
+    const auto once_at = [](RemoteAddress place) {
+      return Accumulation{.type = AtomicType::u64, .once = place, .values_may_differ = true};
+    };
     if (rank.id == 0) {
       EXPECT_EQ(outcome(remote, {}), Errc::invalid_argument);
       EXPECT_EQ(outcome(remote, {AtomicOp::read, AtomicType::u64}), Errc::invalid_argument);
@@ -107,11 +155,11 @@ TEST_P(Conformance, AccumulatesThatAreRefusedChangeNothing) {
       EXPECT_EQ(outcome(remote + 4, kSumOfWords), Errc::misaligned);
       EXPECT_EQ(outcome(remote + 40, kSumOfWords), Errc::out_of_bounds);
       EXPECT_EQ(outcome(read_only, kSumOfWords), Errc::access_denied);
-      EXPECT_EQ(outcome(remote, {.type = AtomicType::u64, .once = RemoteAddress{}}), Errc::bad_key);
-      EXPECT_EQ(outcome(remote, {.type = AtomicType::u64, .once = read_only}), Errc::access_denied);
-      EXPECT_EQ(outcome(remote, {.type = AtomicType::u64, .once = remote + 44}), Errc::misaligned);
-      EXPECT_EQ(outcome(remote, {.type = AtomicType::u64, .once = remote + 64}), Errc::out_of_bounds);
-      EXPECT_EQ(outcome(remote, {.type = AtomicType::u64, .once = too_high}), Errc::invalid_argument);
+      EXPECT_EQ(outcome(remote, once_at(RemoteAddress{})), Errc::bad_key);
+      EXPECT_EQ(outcome(remote, once_at(read_only)), Errc::access_denied);
+      EXPECT_EQ(outcome(remote, once_at(remote + 44)), Errc::misaligned);
+      EXPECT_EQ(outcome(remote, once_at(remote + 64)), Errc::out_of_bounds);
+      EXPECT_EQ(outcome(remote, once_at(too_high)), Errc::invalid_argument);
     }
     rank.barrier();
     EXPECT_EQ(std::ranges::count(image.as<std::uint64_t>(), 0), 8);

@@ -1,6 +1,7 @@
 // Accumulates and strided arrays over a transport that cuts payloads anywhere, and sessions that end at any moment.
 #include "base/byte_order.hpp"
 #include "fixture.hpp"
+#include "messaging/rma/values_digest.hpp"
 #include "support/arrays.hpp"
 
 namespace sennit::messaging::test {
@@ -8,7 +9,7 @@ namespace {
 
 using sennit::test::StridedArray;
 
-constexpr RegionKey kImage{1}, kTally{2};
+constexpr RegionKey kImage{1}, kTally{2}, kDigest{3};
 
 /// An array of so many words, whose dimensions have any order, direction and gap.
 StridedArray any_array(Random& random, std::size_t words) {
@@ -66,14 +67,17 @@ TEST(AccumulatesFuzz, ATallyAlwaysSaysWhatIsDoneAndRepeatsFinishIt) {
     const Data addends = shot.packed();
     for (std::size_t at = 0; at < sums.size(); at += 4)
       store(&sums[at], load<std::uint32_t>(&sums[at]) + load<std::uint32_t>(&addends[at]));
-    std::uint64_t tally = 0;
+    std::uint64_t tally = 0, digest = 0;
+    ASSERT_OK(world[kA].regions.open(kDigest, bytes_of(digest), {}));
     ASSERT_OK(world[kA].regions.open(kImage, image.memory, {}));
     ASSERT_OK(world[kA].regions.open(kTally, bytes_of(tally), {}));
-    const Accumulation how{.type = AtomicType::u32, .once = RemoteAddress{kTally}};
+    const Accumulation how{.type = AtomicType::u32, .once = RemoteAddress{kTally}, .digest = RemoteAddress{kDigest}};
+    const std::uint64_t own_digest = digest_of(shot.view<ConstIoVec>(), how);
+    ASSERT_EQ(own_digest, digest_of(addends, how));
     for (int attempt = 0; attempt <= 6; ++attempt) {
       for (const PeerIndex sender : {kB, kC}) {
         ASSERT_OK(world[sender]->accumulate(kA, {kImage, image.first_at}, shot.view<ConstIoVec>(), how,
-                                            {.remote_strides = &image.strides}));
+                                            {.remote_strides = &image.strides}, own_digest));
       }
       for (std::uint64_t steps = random.below(200); steps != 0; --steps) world.step();
       if (attempt == 6) world.settle();
@@ -108,7 +112,8 @@ TEST_F(Accumulates, StopWhenTheTallyClosesOrIsSetBack) {
     std::uint64_t tally = 0;
     ASSERT_OK(a().regions.open(kImage, image, {}));
     ASSERT_OK(a().regions.open(kTally, bytes_of(tally), {}));
-    ASSERT_OK(b()->accumulate(kA, {kImage}, ones, {.type = AtomicType::u32, .once = RemoteAddress{kTally}},
+    ASSERT_OK(b()->accumulate(kA, {kImage}, ones,
+                              {.type = AtomicType::u32, .once = RemoteAddress{kTally}, .values_may_differ = true},
                               {.context = context(1)}));
     for (int step = 0; step < 10; ++step) world().pull_record(kB, kA, 100), world().deliver(kB, kA);
     const std::uint64_t done = tally;
@@ -119,6 +124,36 @@ TEST_F(Accumulates, StopWhenTheTallyClosesOrIsSetBack) {
     EXPECT_EQ(std::ranges::count(image, 1), done);
     for (const RegionKey key : {kImage, kTally}) a().regions.close(key);
   }
+}
+
+// Both begin while the tally is 0. The first stalls part way, and the second catches up with it.
+TEST_F(Accumulates, ThatRaceWithOtherValuesDoNotMix) {
+  World world(3, {}, 1);
+  std::vector<std::uint32_t> image(1000);
+  const std::vector<std::uint32_t> ones(1000, 1), twos(1000, 2);
+  std::array<std::uint64_t, 2> words{};
+  ASSERT_OK(world[kA].regions.open(kImage, image, {}));
+  ASSERT_OK(world[kA].regions.open(kTally, words, {}));
+  const Accumulation how{.type = AtomicType::u32, .once = RemoteAddress{kTally}, .digest = RemoteAddress{kTally, 8}};
+  const auto move = [&](PeerIndex from, int records) {
+    for (int step = 0; step < records; ++step) world.pull_record(from, kA, 100), world.deliver(from, kA);
+  };
+  ASSERT_OK(world[kB]->accumulate(kA, {kImage}, ones, how, {}, digest_of(ones, how)));
+  ASSERT_OK(world[kC]->accumulate(kA, {kImage}, twos, how, {}, digest_of(twos, how)));
+  move(kC, 1);
+  move(kB, 10);
+  const std::uint64_t done = words[0];
+  ASSERT_NE(done, 0U);
+  move(kC, 30);
+  EXPECT_EQ(words[0], done);
+  world.settle();
+  EXPECT_EQ(image, ones);
+}
+
+// Checkpoints hold digests. This is CRC-64/XZ of the bytes 0, 1 and "123456789".
+TEST(AccumulatesDigest, IsTheSameInEveryRelease) {
+  const Accumulation how{.type = AtomicType::u8, .once = RemoteAddress{}, .digest = RemoteAddress{}};
+  EXPECT_EQ(digest_of({"123456789", 9}, how), 0x95e40f8cfe4403b7U);
 }
 
 TEST_F(Accumulates, CrossThePiecesOfARegionAndOfTheirBuffer) {

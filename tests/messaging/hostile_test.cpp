@@ -82,7 +82,9 @@ bool post_with_terms(Random& random, Node& node, PeerIndex peer, std::deque<Data
   const Strides strides = strides_of<std::uint32_t>({{2, -100}, {buffer.size() / 16, 3}, {2, 1}});
   const RemoteAddress place{RegionKey{1}, 8 * random.below(100)};
   const SendOptions options{.remote_strides = random.chance(0.8) ? &strides : nullptr};
-  const Accumulation how{.type = AtomicType::u32, .once = random.chance(0.5) ? std::optional(place + 8) : std::nullopt};
+  const Accumulation how{.type = AtomicType::u32,
+                         .once = random.chance(0.5) ? std::optional(place + 8) : std::nullopt,
+                         .values_may_differ = true};
   const std::uint64_t kind = random.below(3);
   return (kind == 0   ? node->read(peer, place, buffer, options)
           : kind == 1 ? node->write(peer, place, buffer, options)

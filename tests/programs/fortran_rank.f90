@@ -89,7 +89,7 @@ contains
 
   subroutine remote_memory
     real(real64), allocatable, asynchronous :: u(:, :, :), expected(:, :, :), theirs(:, :, :)
-    integer(int64), asynchronous :: counters(2)
+    integer(int64), asynchronous :: counters(3)
     complex, asynchronous :: z(2)
     type(sennit_region) :: regions(3)
     type(sennit_remote) :: own(3), all(3, 0:1), counter
@@ -97,7 +97,7 @@ contains
     integer :: i
     allocate (u, expected, source=grid(rank))
     allocate (theirs, source=grid(other))
-    counters = [0, 10]
+    counters = [0, 10, 0]
     z = (1, 2)
     call sennit_register(job, u, regions(1), own(1))
     call sennit_register(job, counters, regions(2), own(2))
@@ -106,8 +106,13 @@ contains
     call sennit_write(job, other, all(1, other), u(10, :, :), section=u(1, :, :), array=u)
     call sennit_read(job, other, all(1, other), u(2, :, :), section=u(11, :, :), array=u)
     do i = 1, 2
-      call sennit_accumulate(job, other, all(1, other), u(12:13, 7, :), once=all(2, other), section=u(3:4, 1, :), array=u)
+      call sennit_accumulate(job, other, all(1, other), u(12:13, 7, :), once=all(2, other), &
+                             digest=sennit_remote(all(2, other)%key, 16), section=u(3:4, 1, :), array=u)
     end do
+    call sennit_accumulate(job, other, all(1, other), u(12:13, 8, :), once=all(2, other), &
+                           values_may_differ=.true., section=u(3:4, 1, :), array=u)
+    call sennit_accumulate(job, other, all(1, other), u(12:13, 8, :), once=all(2, other), error=i)
+    call check(i /= 0, "a tally without a digest was accepted")
     call sennit_accumulate(job, other, all(1, other), u(14, :, 1), SENNIT_MAX, section=u(5, :, 1), array=u)
     call sennit_accumulate(job, other, all(3, other), [(3, 4), (5, 6)])
     counter = sennit_remote(all(2, other)%key, 8)
@@ -118,6 +123,7 @@ contains
     expected(5, :, 1) = max(expected(5, :, 1), theirs(14, :, 1))
     call check(same(u, expected), "remote memory is wrong")
     call check(counters(1) == 80 .and. counters(2) == 15 .and. before == 10, "the counters are wrong")
+    call check(counters(3) /= 0, "the tally has no digest")
     call sennit_all_reduce(job, z, SENNIT_SUM)
     call check(maxval(abs(z - [(8, 12), (12, 16)])) <= 0, "the complex numbers are wrong")
     do i = 1, 3

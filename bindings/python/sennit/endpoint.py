@@ -141,7 +141,8 @@ class Endpoint:
         A wait that gives up *withdraws* the receive: by a timeout, by Ctrl-C, or because its task is cancelled, as by
         `asyncio.wait_for`. No message is lost, and the buffer is yours again. The next wait posts it again, behind
         those that were posted meanwhile; with `keep_posted` it stays posted and keeps its place instead. Closing or
-        dropping the request withdraws it too, but a dropped one with a `counter` goes on.
+        dropping the request withdraws it too, but a dropped one with a `counter` goes on. If you had been
+        shown a later message by then, the receive that gets the withdrawn one's message raises `Overtaken`.
         """
         core = self._core.receive(
             self._number(source), tag, ignore, whole_records(buffer), core_of(counter), keep_posted, task_number()
@@ -232,16 +233,21 @@ class Endpoint:
         op: Op = Op.sum,
         *,
         once: RemoteAddress | None = None,
+        digest: RemoteAddress | None = None,
+        values_may_differ: bool = False,
         immediate: int | None = None,
         counter: Counter | None = None,
         fence: bool = False,
     ) -> Request[Completion]:
         """A write of any size that combines its values with the target's, whose dtype must be the same. One that fails
         has been applied to some leading elements. `once` is a uint64 of that peer's, at first 0, which counts the
-        elements that are done: accumulates that name it together update each at most once, so you may repeat them."""
+        elements that are done: accumulates that name it together update each at most once, so you may repeat them.
+        It needs `digest`, a second uint64 there, by which other values are refused while the count is part way, or else
+        `values_may_differ=True`."""
         data = array_of(data)
         place, strides = _place(remote, data)
-        how = op, _element_type(data.dtype), None if once is None else (once.key, once.offset)
+        words = (None if word is None else (word.key, word.offset) for word in (once, digest))
+        how = op, _element_type(data.dtype), *words, values_may_differ
         core = self._core.write(self._number(to), place, strides, data, how, immediate, core_of(counter), fence)
         return Request(self._core, core)
 

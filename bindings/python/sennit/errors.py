@@ -66,6 +66,7 @@ class InvalidArgument(Error, ValueError):
         "bad_setting",
         "ambiguous_restart",
         "device_memory",
+        "values_differ",
     )
 
 
@@ -73,6 +74,12 @@ class Truncated(Error):
     """The receive buffer was smaller than the message. Both sides get this."""
 
     codes = ("truncated",)
+
+
+class Overtaken(Error):
+    """The message is whole in the buffer, and `completion` describes it, but a later one was shown before it."""
+
+    codes = ("overtaken",)
 
 
 class TimedOut(Error, TimeoutError):

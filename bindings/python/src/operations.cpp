@@ -110,8 +110,8 @@ auto read(Self& self, int from, Remote source, const RemoteStrides& layout, py::
   });
 }
 
-/// The operation, the type and perhaps the tally of an accumulate.
-using How = std::tuple<AtomicOp, AtomicType, std::optional<Remote>>;
+/// The fields of an `Accumulation`.
+using How = std::tuple<AtomicOp, AtomicType, std::optional<Remote>, std::optional<Remote>, bool>;
 
 auto write(Self& self, int to, Remote target, const RemoteStrides& layout, py::handle data,
            const std::optional<How>& how, Immediate immediate, py::handle counter, bool fence) {
@@ -120,9 +120,10 @@ auto write(Self& self, int to, Remote target, const RemoteStrides& layout, py::h
     const SendOptions options{
         .context = context, .data = immediate, .counter = counted, .fence = fence, .remote_strides = or_null(strides)};
     if (!how) return self.endpoint().write(Peer(to), from_python(target), held->as<ConstIoVec>(), options);
-    const auto& [op, type, once] = *how;
+    const auto& [op, type, once, digest, values_may_differ] = *how;
+    const auto word = [](const auto& place) { return place ? std::optional(from_python(*place)) : std::nullopt; };
     return self.endpoint().accumulate(Peer(to), from_python(target), held->as<ConstIoVec>(),
-                                      {op, type, once ? std::optional(from_python(*once)) : std::nullopt}, options);
+                                      {op, type, word(once), word(digest), values_may_differ}, options);
   });
 }
 

@@ -4,6 +4,7 @@
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/endpoint_state.hpp"
 #include "fabric/objects/thread_number.hpp"
+#include "messaging/rma/values_digest.hpp"
 
 namespace sennit {
 
@@ -117,8 +118,9 @@ Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, co
 Status Endpoint::accumulate(Peer to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
                             const SendOptions& options) {
   if (has_device_memory(data.pieces())) return Errc::device_memory;
+  const std::uint64_t digest = messaging::digest_of(data, how);
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
-    return messenger.accumulate(peer, target, data, how, options);
+    return messenger.accumulate(peer, target, data, how, options, digest);
   });
 }
 

@@ -13,6 +13,7 @@ namespace sennit::messaging {
 ///
 /// A *tally* counts the leading elements that this accumulate, or another that names the same tally, has updated. Those
 /// are skipped. Invariant: whenever the lock is free, exactly the elements below the tally have been updated.
+/// Whoever moves it from 0 leaves the digest of its values, and only an accumulate with that digest may move it on.
 class Accumulator {
  public:
   /// Where the elements lie. `strides` is null if they are contiguous.
@@ -30,10 +31,18 @@ class Accumulator {
   Errc apply(const RegionTable& regions, const Target& target, std::uint64_t position, ConstBytes bytes);
 
  private:
-  Errc apply_elements(const Target& target, std::uint64_t* tally, std::uint64_t position, ConstBytes values) const;
+  /// Either is null if the accumulate has none.
+  struct Words {
+    std::uint64_t *tally = nullptr, *digest = nullptr;
+  };
+
+  Errc find_words(const RegionTable& regions, Words& words) const;
+  bool may_continue(Words words, std::uint64_t done) const;
+  Errc apply_elements(const Target& target, Words words, std::uint64_t position, ConstBytes values) const;
 
   AccumulateFields fields_;
-  std::uint64_t tally_serial_ = 0;      ///< The serial number of the tally's region when the accumulate began.
+  /// The serial numbers of those words' regions when the accumulate began.
+  std::uint64_t tally_serial_ = 0, digest_serial_ = 0;
   std::array<std::byte, 8> partial_{};  ///< The start of an element whose other bytes have yet to arrive.
 };
 

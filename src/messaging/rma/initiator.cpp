@@ -65,13 +65,18 @@ Status Initiator::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
 }
 
 Status Initiator::accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
-                             const SendOptions& options) {
+                             const SendOptions& options, std::uint64_t digest) {
   if (!how.type) return Errc::invalid_argument;
   const std::size_t size = data.size_bytes();
   if (const Errc flaw = check_accumulate(how.op, *how.type, size); flaw != Errc::ok) return flaw;
-  const RemoteAddress tally = how.once.value_or(RemoteAddress{});
+  // Refused at once, so that the program learns it on its first run, and not after its first failure.
+  if (how.once && !how.digest && !how.values_may_differ) return Errc::values_differ;
+  if (how.digest && !how.once) return Errc::invalid_argument;
+  const auto word = [](const std::optional<RemoteAddress>& place) {
+    return place ? AccumulateFields::Word{place->key, place->offset} : AccumulateFields::Word{};
+  };
   return post(draft_of_write(to, data, options, false), target, size,
-              AccumulateFields{how.op, *how.type, how.once.has_value(), tally.key, tally.offset});
+              AccumulateFields{how.op, *how.type, how.once.has_value(), word(how.once), word(how.digest), digest});
 }
 
 Status Initiator::post(const Requests::Draft& draft, RemoteAddress address, std::size_t size,

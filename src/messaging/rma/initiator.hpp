@@ -24,7 +24,7 @@ class Initiator {
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
   Status accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
-                    const SendOptions& options);
+                    const SendOptions& options, std::uint64_t digest);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
   /// Posts an empty read beyond the end of any region. The peer's library refuses it without the application's
   /// knowledge, which proves that the session is with an incarnation that was alive after this call.

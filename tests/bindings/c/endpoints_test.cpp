@@ -44,16 +44,21 @@ TEST_P(CEndpoints, ColumnsAreWrittenAccumulatedReadAndSent) {
   const sennit_strides column{sizeof(int), 1, &rows}, without_dimensions{sizeof(int), 1, nullptr};
   sennit_region *region = nullptr, *tally = nullptr;
   ASSERT_OK(sennit_register(server, &far, sizeof far, SENNIT_READABLE | SENNIT_WRITABLE, &region));
-  ASSERT_OK(sennit_allocate(server, 8, SENNIT_WRITABLE, &tally));
-  const sennit_remote remote = sennit_region_remote(region), once = sennit_region_remote(tally);
+  ASSERT_OK(sennit_allocate(server, 16, SENNIT_WRITABLE, &tally));
+  const sennit_remote remote = sennit_region_remote(region), count = sennit_region_remote(tally);
+  const std::array<sennit_remote, 2> once{count, {count.key, count.offset + 8}};
   const auto finish = [&](int posted) {
     return posted != SENNIT_OK ? posted : sennit_next(client, &done, kPatienceSeconds);
   };
   ASSERT_OK(finish(sennit_write_strided(client, to_server, remote, &column, &near[0][2], &column, nullptr)));
-  for (int i = 0; i < 2; ++i) {
-    ASSERT_OK(finish(
-        sennit_accumulate(client, to_server, remote, SENNIT_SUM, SENNIT_I32, &near, sizeof near, &once, nullptr)));
-  }
+  const auto add_once = [&](unsigned flags) {
+    const sennit_options options{.flags = flags};
+    return finish(sennit_accumulate(client, to_server, remote, SENNIT_SUM, SENNIT_I32, &near, sizeof near, once.data(),
+                                    &options));
+  };
+  EXPECT_EQ(add_once(0), SENNIT_VALUES_DIFFER);
+  for (const unsigned flag : {SENNIT_HAS_DIGEST, SENNIT_HAS_DIGEST, SENNIT_VALUES_MAY_DIFFER})
+    ASSERT_OK(add_once(flag));
   ASSERT_OK(finish(sennit_accumulate_strided(client, to_server, remote, &column, SENNIT_PRODUCT, SENNIT_I32,
                                              &near[0][1], &column, nullptr, nullptr)));
   EXPECT_EQ(far, (Grid{{{8, 2, 3}, {50, 5, 6}}}));

@@ -1,5 +1,6 @@
 """NumPy's views as the buffers and the targets of operations, and accumulates."""
 
+import functools
 import unittest
 from collections.abc import Iterator
 from typing import Any
@@ -76,10 +77,15 @@ class Views(unittest.TestCase):
     def test_an_accumulate_with_a_tally_counts_once(self) -> None:
         for face, source, target, expected in self.faces():
             expected[face] += target[face]
-            with self.far.register(target) as image, self.far.allocate(1, np.uint64) as tally:
+            with self.far.register(target) as image, self.far.allocate(2, np.uint64) as tally:
+                part = image.remote.array(SHAPE, np.float32)[face]
+                add = functools.partial(self.near.accumulate, self.far.address, part, source[face], once=tally.remote)
+                with self.assertRaisesRegex(sennit.InvalidArgument, "`digest`.*`values_may_differ`"):
+                    add().wait(60)
                 for _ in range(2):
-                    part = image.remote.array(SHAPE, np.float32)[face]
-                    self.near.accumulate(self.far.address, part, source[face], once=tally.remote).wait(60)
+                    add(digest=tally.remote + 8).wait(60)
+                add(values_may_differ=True).wait(60)
+                self.assertEqual(tally.array[1] != 0, source[face].size != 0)
                 self.assertEqual(tally.array[0], source[face].size)
             np.testing.assert_array_equal(target, expected)
 

@@ -9,7 +9,9 @@ from check.judge_jobs import Event, each, grouped, only
 from check.verdict import SECOND, Verdict, awake, overdue
 
 # As in clients/farm.hpp.
-IMAGE = np.dtype([("owner", "u8"), ("visits", "u8", 255), ("tallies", "u8", 4096), ("sums", "u8", 1 << 15)])
+IMAGE = np.dtype(
+    [("owner", "u8"), ("visits", "u8", 255), ("tallies", "u8", 4096), ("sums", "u8", 1 << 15), ("digests", "u8", 4096)]
+)
 
 
 class Record(judge_jobs.Record):

@@ -16,6 +16,7 @@ struct Image {
   u64 visits[kTeams];  // how many accumulates of each team's ranks have landed here
   u64 tallies[kShots];
   u64 sums[kElements];
+  u64 digests[kShots];
 };
 
 class Farm {
@@ -59,8 +60,9 @@ class Farm {
     sennit::Request requests[] = {
         wide.async_accumulate(to, visits, sennit::bytes_of(one), {.type = sennit::AtomicType::u64}),
         wide.async_read(to, at(0), sennit::bytes_of(owner)),
-        wide.async_accumulate(to, at(offsetof(Image, sums)), values,
-                              {.type = sennit::AtomicType::u64, .once = its_tally}),
+        wide.async_accumulate(
+            to, at(offsetof(Image, sums)), values,
+            {.type = sennit::AtomicType::u64, .once = its_tally, .digest = at(offsetof(Image, digests), shot)}),
         wide.async_read(to, its_tally, sennit::bytes_of(tally)),
         wide.async_read(to, at(0), sennit::bytes_of(later_owner))};
     sennit::Status status;

@@ -82,6 +82,7 @@ class Operations {
     if (kind == 1) return poster.write(peer, target, {buffer.data(), local}, options);
     Accumulation how{AtomicOp(input.below(20)), AtomicType(input.below(11))};
     if (kind == 2) how.once = RemoteAddress{RegionKey{input.below(kRegions + 1)}, input.number()};
+    how.values_may_differ = true;
     return poster.accumulate(peer, target, {buffer.data(), local}, how, options);
   }
 
