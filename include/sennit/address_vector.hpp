@@ -36,8 +36,9 @@ class SENNIT_API AddressVector {
   /// Refused if the address is listed under another number.
   Status replace(Peer peer, const Address& address);
   /// Says that the peer is now this incarnation, at its old address or a new one. Once this returns, nothing from an
-  /// earlier one is delivered, and what was pending with one has failed. The successor's messages stay, even if it has
-  /// closed. If there is a session with the address, this waits for an answer: a round trip, or the peer timeout.
+  /// earlier one matches, and what was pending with one has failed. A message that had matched already is the
+  /// program's: if Python has put it back, the next receive still gets it. The successor's messages stay, even if it
+  /// has closed. If there is a session with the address, this waits for an answer: a round trip, or the peer timeout.
   /// Nothing fails if the peer was this incarnation already.
   ///
   /// The incarnation that the number stood for may still be running. Every endpoint of the process refuses it for good,

@@ -1,13 +1,11 @@
-# The message of a closed Python receive comes after a later result
+**What can be fixed** is the silence. An independent study of 9eaccee6, made by a model, pointed out that the program can be told.
 
-**Found by** an independent test of c69290e7, made by a model.
+| option | verdict |
+|---|---|
+| `close` raises, and a dropped request leaves a failure in its message's place. | The study's design. It needs two rules, loses a confirmed message in the second, and raises in clean-up code that never receives again. |
+| The next receive fails once, and the one after it gets the message. | With two readers, one would get the error, and the other the message out of order without any. |
+| **The receive that gets the message raises `Overtaken`, with the message in its buffer.** | Chosen. It is one rule in `Receives::offer`, however the earlier receive was given up, and nothing is lost. |
 
-**How it showed.** A program posted two receives, took the second's result, closed the first and received again. It was shown "two" and then "one".
+A receive counts as passed once a later one may be shown its message. So if a signal then takes that later result back too, the error is needless.
 
-**Cause.** Receives match in the order of posting, so the second has "two". `close` then hands "one" back.
-
-**Why no fix can give "one" first.** Until it calls `close`, this program is the same as one that goes on to wait for the first receive. The second promise gives that one "one" in the first buffer and "two" in the second. Matching in the order of the waits would put messages into the wrong buffers.
-
-**What else was weighed.** After "two" has been shown, `close` can drop "one", hand it back, or raise. Dropping loses a confirmed message. Raising leaves the order as it is, fails programs that do not depend on it, and cannot cover a request that is merely dropped.
-
-**Test.** The scenario of this name is an expected failure.
+**Test.** The scenario of this name closes, drops and cancels the earlier receive.

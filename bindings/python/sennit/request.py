@@ -11,7 +11,7 @@ from typing import Any, TypeVar, cast
 
 from . import _core
 from ._loop import change_in, in_line, running_task, seconds, soon, watching
-from .errors import Truncated, error_for
+from .errors import Overtaken, Truncated, error_for
 
 T = TypeVar("T")
 
@@ -139,7 +139,7 @@ class Receive(Request[T]):
             result = super().wait(timeout)
             has_result = True
             return result
-        except Truncated:
+        except (Truncated, Overtaken):
             has_result = True
             raise
         finally:
@@ -168,7 +168,7 @@ class Receive(Request[T]):
                     with contextlib.suppress(asyncio.TimeoutError):
                         await asyncio.wait_for(Request(self._endpoint, answers)._end(), _core.LONGEST_WAIT_FOR_HOLDERS)
                 raise
-        except Truncated:
+        except (Truncated, Overtaken):
             core.wait_has_result = True
             raise
         except GeneratorExit:

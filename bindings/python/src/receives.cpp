@@ -275,7 +275,7 @@ void Receives::leave(Receive& receive) {
   receive.spare.reset();
   receive.delay.reset();
   receive.checker.reset();
-  receive.settled = false;
+  receive.settled = receive.is_overtaken = false;
   wake_followers(receive);
   receive.stage = receive.completion ? Stage::ended : Stage::withdrawn;
   if (receive.buffer) owner_.requests.let_go(std::move(receive.buffer));
@@ -377,7 +377,10 @@ bool Receives::has_turn(Receive& receive) {
     return false;
   }
   if (is_withheld(receive)) return false;
-  for (Receive* passed : predecessors) passed->settled = true;
+  for (Receive* passed : predecessors) {
+    passed->settled = true;
+    if (receive.kind != Kind::looking_peek) passed->is_overtaken = true;
+  }
   return true;
 }
 
@@ -505,6 +508,8 @@ void Receives::wake_followers(Receive& leader) {
 }
 
 void Receives::offer(Receive& receive, Completion completion) {
+  if (completion.status.ok() && !receive.is_peek() && overtaken_.contains(completion.claim))
+    completion.status = {Errc::overtaken, Outcome::happened};
   receive.result = completion;
   receive.offered = true;
 }
@@ -513,7 +518,7 @@ void Receives::accept(Receive& receive) {
   if (!std::exchange(receive.offered, false)) return;
   ++shown_;
   if (!receive.is_peek()) {
-    uncut_.erase(receive.result.value().claim);
+    note_discarded(receive.result.value().claim);
     claimed_.erase(receive.result.value().claim);
   } else if (receive.kind == Kind::claiming_peek && has_gone_back(receive.result.value())) {
     claimed_.insert(receive.result.value().claim);
@@ -729,6 +734,7 @@ bool Receives::put_back(Receive& receive) {
   if (!has_lost_message(receive)) {
     const ConstBytes in_room = message_of(receive);
     if (!uncut_.contains(received.claim)) uncut_[received.claim] = {received, {in_room.begin(), in_room.end()}};
+    if (receive.is_overtaken) overtaken_.insert(received.claim);
     std::tie(received, bytes) = uncut_.at(received.claim);
   } else if (is_cut_ahead_of_unseen(receive)) {  // The library knows only of the later messages that it still has.
     received.status = {received.status.code(), Outcome::did_not_happen};
@@ -738,7 +744,7 @@ bool Receives::put_back(Receive& receive) {
   if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
   claimed_.erase(received.claim);
   if (!status.ok() && (status != Errc::closed || has_lost_message(receive))) {
-    uncut_.erase(received.claim);
+    note_discarded(received.claim);
     return false;
   }
   receive.completion.reset();
@@ -756,6 +762,7 @@ void Receives::note_restart(Peer peer, std::optional<Address> former) {
 void Receives::end_epoch() {
   uncut_.clear();
   claimed_.clear();
+  overtaken_.clear();
 }
 
 /// Keeps a failure that the receive will not show for the next poll, unless the peer has come back since.

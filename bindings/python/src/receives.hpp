@@ -13,7 +13,8 @@
 // A wait may give up at any moment, and a message that goes back must not be older than one that has been shown. So a
 // receive is not shown while an earlier one, its *leader*, has an older message that a wait may still give back. An
 // earlier one that nobody waits for is passed, since nobody may ever look at it, and is *settled*: it keeps its
-// message. A peer's failure waits for its turn too, since a program takes it for the end of that peer's messages.
+// message. If it is given up after all, whoever is shown that message gets it with the error `overtaken`.
+// A peer's failure waits for its turn too, since a program takes it for the end of that peer's messages.
 //
 // No method blocks or gives up the GIL, and only `enter` may run Python code, before it changes anything.
 #pragma once
@@ -85,6 +86,7 @@ struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
   };
   std::optional<Delay> delay;  ///< Set while it follows a leader that lacks nothing but a look.
   bool settled = false;        ///< Whether a later message of its sender has been shown.
+  bool is_overtaken = false;   ///< Whether the program has also taken such a one, and not merely looked at it.
 
   Stage stage = Stage::withdrawn;
   Time ended_at;
@@ -121,8 +123,8 @@ class Receives {
   void count(Receive& receive, const CounterReader& reader);
   /// Now and then counts the dropped receives that pass no other, or a counter that is never read would keep them all.
   void count_dropped();
-  /// Call when the program has had the library discard a message, which may have gone back.
-  void note_discarded(Claim claim) { uncut_.erase(claim); }
+  /// Call when a message, which may have gone back, has been taken or discarded for good.
+  void note_discarded(Claim claim) { uncut_.erase(claim), overtaken_.erase(claim); }
   /// Call when the program has said that the peer has restarted, so that its messages follow it to its new address.
   /// A rank's number never changes hands, and so needs no `former` address.
   void note_restart(Peer peer, std::optional<Address> former = {});
@@ -195,7 +197,8 @@ class Receives {
   /// Copies of the messages that have gone back, by their places, until they are shown or discarded. A receive that
   /// cuts one short may be given up in turn, and must then give back all of it.
   std::map<Claim, std::pair<Completion, std::vector<std::byte>>> uncut_;
-  std::set<Claim> claimed_;  ///< Those in `uncut_` that a peek has reserved.
+  std::set<Claim> claimed_;    ///< Those in `uncut_` that a peek has reserved.
+  std::set<Claim> overtaken_;  ///< Those in `uncut_` that went back after a later message had been taken.
   /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
   std::map<const std::byte*, Receive*> occupants_;
 };
