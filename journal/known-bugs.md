@@ -38,12 +38,12 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K20 | Open MPI 4's `osc rdma` puts into the wrong window. | Fixed: `open_mpi_4_osc_rdma_puts_reach_wrong_rank`. It is refused there. |
 | K21 | Collectives in Python and torch ignore shapes. | Fixed: `python_sum_ignores_shapes`. |
 | K22 | A thread's receive overtakes the report of a lost message. | Fixed: `python_thread_overtakes_gap`. |
-| K23 | The message of a closed Python receive comes after a later one. | [Shown to be impossible](bugs/python_closed_receive_reorders_messages.md): `python_closed_receive_reorders_messages`. |
+| K23 | The message of a closed Python receive comes after a later one. | [Fixed](bugs/python_closed_receive_reorders_messages.md): `python_closed_receive_reorders_messages`. |
 | K126 | A repeated `--begin` starts a second job of one name. | **Open:** `begin_starts_second_job_behind_cut`. Without a cut it is fixed: `begin_starts_second_job`. |
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
 | K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** `restarted_keeps_earlier_holders_message`. That remains only if nobody answers at that address. The second is fixed: `restart_admits_ancient_life`. |
 | K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
-| K130 | An accumulate that a second computation finishes mixes two roundings. | [Shown to be impossible](accumulate.md#exactly-once): `tally_mixes_computations`. |
+| K130 | An accumulate that a second computation finishes mixes two roundings. | [Fixed](accumulate.md#telling-two-computations-apart): `tally_mixes_computations`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |
 
 ## Security
@@ -152,7 +152,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K91 | GPUs, network file systems, reboots and Kubernetes are untried. | **Open:** none. It is untried, for lack of the hardware. |
 | K92 | Short Python polls miss a held message, and a forgotten poll blocks other threads. | **Open:** `python_forgotten_poll_blocks_threads`. The first is fixed: `python_timed_receive_misses_held_message`. |
 | K93 | A rank that misses over 1,024 failures of groups loses its sound ones. | **Open:** `missed_notices_fail_sound_groups`. |
-| K94 | `sennit top` names a machine that holds nobody up. | **Open:** none. That is fixed for machines that nobody waits for: `top_blames_unneeded_rank`. On loaded cores it has missed the slow one in ten views, and named another in one. |
+| K94 | `sennit top` names a machine that holds nobody up. | Fixed: `top_blames_unneeded_rank`, and [for loaded cores](top.md#chance) `Top.SeldomNamesOneOfMachinesThatAreAlike`. |
 | K144 | An early notice of a group's failure fails its earlier calls. | Fixed: `early_notice_fails_earlier_calls`. |
 
 ## Tests

@@ -80,6 +80,19 @@ The picture in the manual is the output of such a trial, drawn by `bench/termina
 
 Among 1,024 ranks on 16 emulated hosts of an idle machine, it named the host that slept for up to 2 s in each step after 3.6 s, in three views of three. That host had 93 to 100% of the blame, and the next at most 1%.
 
+## Chance
+
+On loaded cores the command missed the slow machine in ten views, and once named another. The verdict compared only the sums of twelve rounds, so one or two rounds in which some rank was late could decide it.
+A sample that was not renewed also counted in up to three rounds. An independent study of 9eaccee6, made by a model, advised naming none unless the samples show it.
+
+| option | verdict |
+|---|---|
+| Demand a least share of the blame. | Any figure would be fitted to one job, and a large job can be slowed by a machine with a small share. |
+| Watch for longer. | It makes the mistake rarer, and every view later. |
+| **Also test the lead over each other machine, round by round.** | Chosen. The sum of the differences must exceed 2.33 times the root of their squares, which chance does about once in a hundred views if rounds are independent. A repeated sample has no weight. |
+
+So a verdict takes at least six rounds that agree. A machine that holds the job up in fewer than half of the rounds is not named, although its row still shows the blame.
+
 ## Cost
 
 Whole runs could not show it: three pairs on an idle machine took 1.55 s (1.38-1.61) alone and 1.59 s (1.42-1.64) watched. So `bench/run top` stops and continues the command every half second beside one long night, and compares neighbouring windows.

@@ -169,7 +169,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [interrupted_commit_fails_later_writes](interrupted_commit_fails_later_writes.md) | fixed | A late machine's interrupted commit failed all writes |
 | [survive_uneven_rounds_wait_in_recv](survive_uneven_rounds_wait_in_recv.md) | fixed | A `recv` waited for a rank that was waiting to commit |
 | [old_lifes_message_arrives_after_restart](old_lifes_message_arrives_after_restart.md) | open | A killed life's message is delivered while its successor runs |
-| [python_closed_receive_reorders_messages](python_closed_receive_reorders_messages.md) | open | The message of a closed Python receive comes after a later result |
+| [python_closed_receive_reorders_messages](python_closed_receive_reorders_messages.md) | fixed | The message of a closed Python receive comes after a later result |
 | [own_pause_puts_error_off](own_pause_puts_error_off.md) | partly fixed | A waiter's own pause put its error off after it woke |
 | [small_answers_hide_narrowed_port](small_answers_hide_narrowed_port.md) | fixed | A blocked port went unnoticed |
 | [tcp_stranger_gets_live_ranks_packets](tcp_stranger_gets_live_ranks_packets.md) | fixed | Over `tcp`, a caller without the key took a live endpoint's packets |
@@ -195,6 +195,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [spare_without_view_fails_finished_job](spare_without_view_fails_finished_job.md) | fixed | A spare that missed the whole of a short job failed |
 | [ipv6_restart_fails_at_link_up](ipv6_restart_fails_at_link_up.md) | fixed | Over IPv6, a restart failed as its adapter came back |
 | [run_prefers_later_failure](run_prefers_later_failure.md) | fixed | `sennit run` gave a later failure's status in place of an abort's |
+| [top_calls_rerouted_rank_silent](top_calls_rerouted_rank_silent.md) | fixed | `sennit top` called a rank silent that worked over its second adapter or a detour |
 | [top_blames_finished_ranks](top_blames_finished_ranks.md) | fixed | `sennit top` names a machine whose ranks have finished |
 | [doctor_passes_bad_links_over_tcp](doctor_passes_bad_links_over_tcp.md) | fixed | With `tcp`, `sennit doctor` passes a path that drops large packets, and one with 20% loss |
 | [spare_on_notice_stalls_restore](spare_on_notice_stalls_restore.md) | fixed | Once a spare had left on notice, a restore from disk hung |

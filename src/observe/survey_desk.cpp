@@ -1,6 +1,7 @@
 #include "observe/survey_desk.hpp"
 
 #include <bit>
+#include <utility>
 
 namespace sennit::observe {
 namespace {
@@ -30,19 +31,24 @@ std::optional<RankSample> SampleBoard::read(const Address& asker, std::uint16_t 
 }
 
 void SurveyDesk::take(const Survey& survey, const std::function<RankSample()>& sample, const Send& send, Time now) {
+  if (survey.hop == Survey::Hop::forward || survey.hop == Survey::Hop::forward_and_search)
+    return forward(survey, send, now);
   if (survey.purpose == Survey::Purpose::answer || !limits_[hash_of(survey.from) % limits_.size()].allows(now)) return;
   if (survey.purpose != Survey::Purpose::call) {
     const std::vector<std::uint16_t> ports = neighbours_for(survey);
     Survey answer{.purpose = Survey::Purpose::answer, .round = survey.round, .from = own_};
+    Address back = survey.from;
+    if (survey.hop == Survey::Hop::forwarded)
+      answer.hop = Survey::Hop::forward, answer.third = std::exchange(back, survey.third);
     if (survey.purpose == Survey::Purpose::exploration) answer.contacts = draw_contacts();
     for (const std::uint16_t port : ports) {
       if (answer.samples.size() == Survey::kMostSamples) {
-        send(answer, survey.from);
+        send(answer, back);
         answer.samples.clear(), answer.contacts.clear();
       }
       if (const std::optional<RankSample> posted = board_.read(survey.from, port)) answer.samples.push_back(*posted);
     }
-    send(answer, survey.from);
+    send(answer, back);
     const Survey call{.purpose = Survey::Purpose::call, .round = survey.round, .from = survey.from};
     for (const std::uint16_t port : ports) {
       if (port != own_.port) send(call, {own_.ip, port});
@@ -51,6 +57,12 @@ void SurveyDesk::take(const Survey& survey, const std::function<RankSample()>& s
   RankSample own = sample();
   own.round = survey.round, own.port = own_.port;
   board_.post(survey.from, own, now);
+}
+
+void SurveyDesk::forward(Survey survey, const Send& send, Time now) {
+  const Address to = std::exchange(survey.third, own_);
+  survey.hop = Survey::Hop::forwarded;
+  if (forwarding_limit_.allows(now)) send(survey, to);
 }
 
 // An MPI may list only the ranks that this one has talked to, so the asker adds those that it has heard of elsewhere.

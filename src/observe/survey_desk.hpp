@@ -43,6 +43,7 @@ class SurveyDesk {
   void take(const wire::Survey& survey, const std::function<wire::RankSample()>& sample, const Send& send, Time now);
 
  private:
+  void forward(wire::Survey survey, const Send& send, Time now);
   std::vector<std::uint16_t> neighbours_for(const wire::Survey& question) const;
   std::vector<Address> draw_contacts();
 
@@ -52,6 +53,8 @@ class SurveyDesk {
   Random random_;
   /// They bound what a replayed survey can cost. Askers are hashed onto them, and each is enough for five.
   std::vector<RateLimit> limits_ = std::vector(16, RateLimit(std::chrono::milliseconds(50), 8));
+  /// Enough for all of a round's packets, which one rank forwards if the asker's own first adapter is dead.
+  RateLimit forwarding_limit_{std::chrono::microseconds(100), 2048};
 };
 
 }  // namespace sennit::observe

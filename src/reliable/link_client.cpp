@@ -29,10 +29,10 @@ std::optional<wire::Heartbeat> LinkClient::verify(ConstBytes packet) {
 }
 
 void LinkClient::take_survey(ConstBytes packet, Duration lag, Time now) {
-  const auto queue = [this](std::vector<std::byte> reply, const Address& to) {
+  const auto queue = [this](std::vector<std::byte> reply, const Address& to, bool is_overdue) {
     const bool fits = reply.size() + wire::Envelope::kBytes <= packet_builder_.limits().packet_bytes;
     // Heartbeats must always find room.
-    if (fits && unsent_.size() < kMostUnsent / 2) unsent_.push_back({std::move(reply), to, false});
+    if (fits && unsent_.size() < kMostUnsent / 2) unsent_.push_back({std::move(reply), to, is_overdue});
   };
   if (!options_.on_survey || !options_.on_survey(packet, lag, queue, now)) count_dropped(packet);
   send_unsent(now);

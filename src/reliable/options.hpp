@@ -80,7 +80,8 @@ struct Options {
   std::function<void(const Address&, Obstacle)> on_obstacle = [](const Address&, Obstacle) {};
   /// Called when ICMP reports a peer's port unreachable, with the incarnation that we last met there, or 0.
   std::function<void(const Address&, std::uint64_t incarnation)> on_bounce{};
-  using SendPacket = std::function<void(std::vector<std::byte> packet, const Address& to)>;
+  /// A packet that `is_overdue` may begin a search for another path, as a probe does.
+  using SendPacket = std::function<void(std::vector<std::byte> packet, const Address& to, bool is_overdue)>;
   /// Called with each packet of `sennit top`, and for how long it has lain unread. Returns whether it was genuine.
   std::function<bool(ConstBytes packet, Duration lag, const SendPacket& send, Time now)> on_survey{};
 };

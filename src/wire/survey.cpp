@@ -12,9 +12,9 @@ namespace {
 
 constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kHeaderBytes = kPrefixBytes + sizeof(Address);
-constexpr int kPurposeShift = 4;  // Beside the kind.
+constexpr int kPurposeShift = 4, kHopShift = 6;  // Beside the kind.
 
-static_assert(kHeaderBytes + kSignatureBytes +
+static_assert(kHeaderBytes + sizeof(Address) + kSignatureBytes +
                   std::max(Survey::kMostPorts * 2,
                            Survey::kMostSamples * sizeof(RankSample) + Survey::kMostContacts * sizeof(Address)) <=
               Survey::kMostBytes);
@@ -65,8 +65,9 @@ std::vector<std::byte> sign(const Survey& survey, const Address& to, const Secre
       .put<2>(survey.ports.size())
       .put<2>(survey.samples.size())
       .put<2>(survey.contacts.size())
-      .put<1>(unsigned(Kind::survey) | unsigned(survey.purpose) << kPurposeShift)
+      .put<1>(unsigned(Kind::survey) | unsigned(survey.purpose) << kPurposeShift | unsigned(survey.hop) << kHopShift)
       .put(survey.from);
+  if (survey.hop != Survey::Hop::direct) append(packet, std::vector{survey.third});
   append(packet, survey.ports);
   append(packet, survey.samples);
   append(packet, survey.contacts);
@@ -94,12 +95,17 @@ std::optional<Survey> verify_survey(ConstBytes packet, const Address& to, const 
   Reader reader(&plain[kChecksumBytes]);
   Survey survey{.round = static_cast<std::uint16_t>(reader.get<2>())};
   const std::array counts{reader.get<2>(), reader.get<2>(), reader.get<2>()};
-  survey.purpose = Survey::Purpose(reader.get<1>() >> kPurposeShift);
+  const auto flags = reader.get<1>();
+  survey.purpose = Survey::Purpose(flags % (1 << kHopShift) >> kPurposeShift);
+  survey.hop = Survey::Hop(flags >> kHopShift);
   survey.from = reader.get_address();
   ConstBytes rest = covered.subspan(kHeaderBytes);
-  const bool is_whole = take(rest, counts[0], survey.ports) && take(rest, counts[1], survey.samples) &&
+  std::vector<Address> third;
+  const bool is_whole = take(rest, survey.hop != Survey::Hop::direct ? 1 : 0, third) &&
+                        take(rest, counts[0], survey.ports) && take(rest, counts[1], survey.samples) &&
                         take(rest, counts[2], survey.contacts) && rest.empty();
-  return is_whole && survey.purpose <= Survey::Purpose::answer ? std::optional(survey) : std::nullopt;
+  if (!third.empty()) survey.third = third.front();
+  return is_whole ? std::optional(survey) : std::nullopt;
 }
 
 }  // namespace sennit::wire

@@ -49,7 +49,17 @@ struct Survey {
     answer,
   };
 
+  /// A question and its answers may go by way of a third rank, whose paths reach what the asker's socket does not.
+  enum class Hop : std::uint8_t {
+    direct,
+    forward,             ///< Pass this on to `third`.
+    forward_and_search,  ///< The same, where nothing has come back lately, so another path is worth a search.
+    forwarded,           ///< `third` has passed this on.
+  };
+
   Purpose purpose = Purpose::question;
+  Hop hop = Hop::direct;
+  Address third{};  ///< It is not sent if the hop is direct.
   std::uint16_t round = 0;
   Address from{};                      ///< The asker, or in an answer the rank that was asked.
   std::vector<std::uint16_t> ports{};  ///< The ranks that the asker knows on that machine.

@@ -35,7 +35,8 @@ void attack(Input input) {
     const std::optional<Survey> survey = wire::verify_survey(packet, kOwn, kKey);
     if (!survey) continue;
     const auto check = [&](const Survey& reply, const Address& to) {
-      require(to == survey->from || to.ip == kOwn.ip, "only the asker and neighbours are sent anything");
+      const bool is_third = survey->hop != Survey::Hop::direct && to == survey->third;
+      require(to == survey->from || to.ip == kOwn.ip || is_third, "only those named and neighbours are sent anything");
       require(wire::verify_survey(wire::sign(reply, to, kKey), to, kKey) == reply, "a reply reads as it was written");
     };
     last_asker = survey->from;

@@ -76,7 +76,7 @@ bool Surveyor::take(ConstBytes packet, Duration lag, const Send& send, Time now)
   const std::optional<wire::Survey> survey = wire::verify_survey(packet, stack_.port().address(), survey_key);
   if (survey && answers()) {
     const auto sign_and_send = [&](const wire::Survey& reply, const Address& to) {
-      send(wire::sign(reply, to, survey_key), to);
+      send(wire::sign(reply, to, survey_key), to, survey->hop == wire::Survey::Hop::forward_and_search);
     };
     desk().take(*survey, [&] { return sample(lag, now); }, sign_and_send, now);
   }

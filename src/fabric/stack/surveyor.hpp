@@ -13,7 +13,7 @@ class Stack;
 /// Serves `sennit top` for one of the application's endpoints. It takes memory only once a question has been verified.
 class Surveyor {
  public:
-  using Send = std::function<void(std::vector<std::byte> packet, const Address& to)>;
+  using Send = std::function<void(std::vector<std::byte> packet, const Address& to, bool is_overdue)>;
 
   explicit Surveyor(Stack& stack) : stack_(stack) {}
 

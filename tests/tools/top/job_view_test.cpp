@@ -39,7 +39,8 @@ class Watched {
   std::optional<JobView> second_view;
   std::function<RankSample(int rank)> behaviour = [](int) { return RankSample{}; };
   std::set<int> stopped;
-  int successor = -1;  ///< It has taken the number of the rank before it.
+  std::set<int> cut_off;  ///< The machines that only ranks can reach.
+  int successor = -1;     ///< It has taken the number of the rank before it.
   int questions = 0;
 
  private:
@@ -55,7 +56,8 @@ class Watched {
       return;
     }
     const int machine = to.ip[14] * 256 + to.ip[15], rank = machine * each_ + to.port - 100;
-    if (stopped.contains(rank)) return;
+    const bool is_direct_question = survey.hop == Survey::Hop::direct && survey.purpose != Survey::Purpose::call;
+    if (stopped.contains(rank) || (is_direct_question && cut_off.contains(machine))) return;
     const auto sample = [&] {
       RankSample own = behaviour(rank);
       own.rank = rank == successor ? rank - 1 : rank, own.bytes_sent = now_.time_since_epoch() / 1us;
@@ -179,6 +181,59 @@ TEST(Top, NamesNobodyIfAllCompute) {
   Watched job(8, 4);
   job.run(16);
   EXPECT_THAT(to_table(job.view, "job", 3), HasSubstr("No machine stands out."));
+}
+
+// On loaded cores, a different rank is late in each round.
+TEST(Top, SeldomNamesOneOfMachinesThatAreAlike) {
+  for (const int machines : {2, 4, 8}) {
+    Watched job(machines, 1);
+    Random random(machines);
+    int late = 0, named = 0;
+    job.behaviour = [&](int rank) { return RankSample{.is_waiting = rank != late, .waits_for = job.address_of(late)}; };
+    for (int round = 0; round < 2000; ++round) {
+      late = static_cast<int>(random.below(machines));
+      job.run(1);
+      named += to_table(job.view, "job", 0).find("slowest") != std::string::npos;
+    }
+    EXPECT_LT(named, 40) << machines;
+  }
+}
+
+TEST(Top, ASampleThatIsUsedAgainIsNoFurtherEvidence) {
+  for (const int rounds_per_sample : {1, 3}) {
+    const Address waiter = Address::ipv4(0x0a000000, 100), busy = Address::ipv4(0x0a000001, 100);
+    JobView view(kTop, waiter);
+    for (std::uint16_t last = 0; last < 30; ++last) {
+      view.next_round(Time(1h + last * 250ms));
+      const auto answer = [&](const Address& from, RankSample sample) {
+        sample.round = last, sample.port = from.port;
+        view.take({.purpose = Survey::Purpose::answer, .from = from, .samples = {sample}});
+      };
+      answer(waiter, {.is_waiting = 1, .waits_for = busy});
+      if (last % rounds_per_sample == 0) answer(busy, {});
+    }
+    EXPECT_DOUBLE_EQ(view.machines()[0].blame, 1);
+    EXPECT_EQ(view.slowest().has_value(), rounds_per_sample == 1);
+  }
+}
+
+TEST(Top, AsksByWayOfARankWhereItsOwnPacketsDoNotArrive) {
+  for (const int rounds_before_cut : {0, 16}) {
+    Watched job(4, 3);
+    job.run(rounds_before_cut);
+    job.cut_off = {1, 3};
+    job.run(16);
+    ASSERT_EQ(job.view.ranks().size(), 12);
+    for (const RankRow& rank : job.view.ranks()) EXPECT_FALSE(rank.is_silent);
+    job.stopped = {0, 3, 9, 10, 11};  // The forwarder is among them.
+    job.run(32);
+    for (const RankRow& rank : job.view.ranks()) EXPECT_EQ(rank.is_silent, job.stopped.contains(rank.sample.rank));
+    job.stopped.clear(), job.cut_off.clear();
+    job.run(4);
+    job.questions = 0;
+    job.run(1);
+    EXPECT_EQ(job.questions, 4);
+  }
 }
 
 TEST(Top, AStoppedRankIsSilentAndItsNeighboursAreNot) {

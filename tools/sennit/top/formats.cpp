@@ -11,9 +11,6 @@
 namespace sennit::tool {
 namespace {
 
-/// A machine is named as the slowest if it has this many times the blame of the next.
-constexpr double kClearLead = 1.5;
-
 std::string host_of(const Address& address) {
   const std::string text = address.to_string();
   return text.substr(0, text.rfind(':'));
@@ -21,10 +18,9 @@ std::string host_of(const Address& address) {
 
 std::string rank_text(int rank) { return rank == wire::RankSample::kUnknownRank ? "" : std::to_string(rank); }
 
-std::string verdict_on(const std::vector<MachineRow>& machines) {
-  if (machines.size() < 2) return "";
-  if (machines[0].blame <= kClearLead * machines[1].blame) return " No machine stands out.";
-  return fmt::format(" The slowest machine is {}.", host_of(machines[0].machine));
+std::string verdict_on(const JobView& view) {
+  const std::optional<Address> slowest = view.slowest();
+  return slowest ? fmt::format(" The slowest machine is {}.", host_of(*slowest)) : " No machine stands out.";
 }
 
 }  // namespace
@@ -35,8 +31,8 @@ std::string to_table(const JobView& view, std::string_view job, std::size_t most
   for (const MachineRow& row : machines) ranks += row.ranks, width = std::max(width, host_of(row.machine).size());
   std::string name(job);
   std::ranges::replace_if(name, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
-  std::string text =
-      fmt::format("{}: {} ranks on {} machines.{}\n", name, ranks, machines.size(), verdict_on(machines));
+  std::string text = fmt::format("{}: {} ranks on {} machines.{}\n", name, ranks, machines.size(),
+                                 machines.size() > 1 ? verdict_on(view) : "");
   const auto add_line = [&](const auto&... cells) {
     text +=
         fmt::format("{1:<{0}} {2:>5} {3:>6} {4:>8} {5:>8} {6:>8} {7:>6} {8:>7} {9:>7} {10:>8}  {11}", width, cells...);

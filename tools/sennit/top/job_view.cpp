@@ -1,6 +1,7 @@
 #include "top/job_view.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
@@ -21,6 +22,12 @@ constexpr std::uint64_t kRoundsUntilSilent = kRoundsLate + 2;
 constexpr std::uint64_t kRoundsUntilForgotten = 4 * JobView::kRoundsShown;
 /// Exploring takes a rank time in proportion to the job, so it is done only at first and then in every so many rounds.
 constexpr std::uint64_t kRoundsPerExploration = 4;
+/// A search for a path to one rank has so long, before its machine's next rank is tried.
+constexpr std::uint64_t kRoundsPerSearch = 8;
+/// The slowest machine has this many times the blame of the next.
+constexpr double kClearLead = 1.5;
+/// Chance exceeds so many standard deviations about once in a hundred times. See journal/top.md.
+constexpr double kDeviationsOfLead = 2.33;
 
 /// A total starts again in each epoch.
 double growth(std::uint64_t before, std::uint64_t now) { return double(now >= before ? now - before : now); }
@@ -43,12 +50,42 @@ std::vector<JobView::Question> JobView::next_round(Time now) {
   asked_at_.push_back(now);
   forget_ranks_that_are_gone();
 
+  const std::optional<Address> forwarder = choose_forwarder();
   std::vector<Question> questions;
   for (auto rank = ranks_.begin(); rank != ranks_.end(); rank = ranks_.upper_bound({rank->first.ip, 0xffff})) {
     const bool explores = round_ < kRoundsPerExploration || round_ % kRoundsPerExploration == 0;
     questions.push_back(question_for(machine_of(rank->first), explores));
+    if (const auto second = forwarder ? by_way_of(*forwarder, questions.back()) : std::nullopt)
+      questions.push_back(*second);
   }
   return questions;
+}
+
+// Paths are kept for pairs of ranks, so the choice must last. A rank of this machine needs no adapter to be reached.
+std::optional<Address> JobView::choose_forwarder() const {
+  std::optional<Address> elsewhere;
+  for (const auto& [address, rank] : ranks_) {
+    if (!rank.latest || round_ - rank.heard_in > kRoundsLate + 1) continue;
+    if (address.ip == own_.ip) return address;
+    const auto reach = reach_.find(machine_of(address));
+    if (!elsewhere && reach != reach_.end() && round_ - reach->second.directly_in <= kRoundsLate) elsewhere = address;
+  }
+  return elsewhere;
+}
+
+std::optional<JobView::Question> JobView::by_way_of(const Address& forwarder, const Question& direct) {
+  const Address machine = machine_of(direct.to);
+  const Reach& reach = reach_.try_emplace(machine, Reach{round_, round_}).first->second;
+  if (round_ - reach.directly_in <= 1 || machine.ip == forwarder.ip) return std::nullopt;
+  std::vector<std::uint16_t> ports = direct.survey.ports;
+  std::erase_if(ports, [&](std::uint16_t port) { return ranks_.at({machine.ip, port}).has_exited(); });
+  if (ports.empty()) return std::nullopt;
+  const std::uint64_t unanswered = round_ - reach.answered_in - 1;
+  const auto last = static_cast<std::size_t>(std::ranges::lower_bound(ports, reach.port) - ports.begin());
+  Question question{direct.survey, forwarder};
+  question.survey.hop = unanswered != 0 ? Survey::Hop::forward_and_search : Survey::Hop::forward;
+  question.survey.third = {machine.ip, ports[(last + unanswered / kRoundsPerSearch) % ports.size()]};
+  return question;
 }
 
 void JobView::forget_ranks_that_are_gone() {
@@ -62,6 +99,12 @@ void JobView::forget_ranks_that_are_gone() {
     const bool is_replaced = is_silent(rank) && rank.latest && answering.contains(rank.latest->rank);
     return is_replaced || round_ - std::max(rank.heard_in, rank.named_in) > kRoundsUntilForgotten;
   });
+  std::erase_if(reach_, [&](const auto& entry) { return !knows_machine_of(entry.first); });
+}
+
+bool JobView::knows_machine_of(const Address& rank) const {
+  const auto next = ranks_.lower_bound(machine_of(rank));
+  return next != ranks_.end() && next->first.ip == rank.ip;
 }
 
 // The ranks take turns, so that each has the same small cost. If none is known to be well, any may be again.
@@ -81,6 +124,9 @@ JobView::Question JobView::question_for(const Address& machine, bool explores) c
 std::vector<JobView::Question> JobView::take(const Survey& answer) {
   if (answer.purpose != Survey::Purpose::answer) return {};
   answered_in_ = round_;
+  Reach& reach = reach_[machine_of(answer.from)];
+  reach.answered_in = round_, reach.port = answer.from.port;
+  if (answer.hop == Survey::Hop::direct) reach.directly_in = round_;
   for (const RankSample& sample : answer.samples) {
     const std::uint16_t age = static_cast<std::uint16_t>(round_) - sample.round;
     // A rank that our questions do not list yet took its sample at the last exploration.
@@ -90,8 +136,7 @@ std::vector<JobView::Question> JobView::take(const Survey& answer) {
   }
   std::vector<Question> questions;
   for (const Address& contact : answer.contacts) {
-    const auto next = ranks_.lower_bound(machine_of(contact));
-    const bool is_new = next == ranks_.end() || next->first.ip != contact.ip;
+    const bool is_new = !knows_machine_of(contact);
     ranks_.try_emplace(contact, Rank{.heard_in = round_}).first->second.named_in = round_;
     if (is_new) questions.push_back(question_for(machine_of(contact), true));
   }
@@ -150,10 +195,35 @@ void JobView::blame(Round& round) {
   for (const auto& [address, rank] : ranks_) {
     if (rank.has_exited() || (is_silent(rank) && bouncing.contains(machine_of(address)))) ended.insert(address);
   }
-  for (const auto& [rank, blame] : share_blame(samples, ended)) {
-    round[machine_of(rank)].blame += blame.share;
-    if (blame.is_awaited) ranks_.at(rank).named_in = round_;
+  for (const auto& [address, blame] : share_blame(samples, ended)) {
+    Rank& rank = ranks_.at(address);
+    Tally& tally = round[machine_of(address)];
+    tally.blame += blame.share;
+    if (round_ - rank.heard_in > kRoundsLate && !is_silent(rank)) tally.stale_blame += blame.share;
+    if (blame.is_awaited) rank.named_in = round_;
   }
+}
+
+// A paired test: if the two were alike, each round's difference would as soon have had the other sign.
+bool JobView::leads_beyond_chance(const Address& leader, const Address& other) const {
+  double sum = 0, squares = 0;
+  for (const Round& round : shown_) {
+    const auto ours = round.find(leader), theirs = round.find(other);
+    double lead = theirs != round.end() ? -theirs->second.blame : 0;
+    if (ours != round.end() && ours->second.blame > 0) {
+      // A sample that is used again is no further evidence.
+      lead = (lead + ours->second.blame) * (1 - ours->second.stale_blame / ours->second.blame);
+    }
+    sum += lead, squares += lead * lead;
+  }
+  return sum > kDeviationsOfLead * std::sqrt(squares);
+}
+
+std::optional<Address> JobView::slowest() const {
+  const std::vector<MachineRow> rows = machines();
+  if (rows.size() < 2 || rows[0].blame <= kClearLead * rows[1].blame) return std::nullopt;
+  const auto is_behind = [&](const MachineRow& row) { return leads_beyond_chance(rows[0].machine, row.machine); };
+  return std::all_of(rows.begin() + 1, rows.end(), is_behind) ? std::optional(rows[0].machine) : std::nullopt;
 }
 
 std::vector<MachineRow> JobView::machines() const {

@@ -42,7 +42,8 @@ class JobView {
   /// `first` is any rank of the job.
   JobView(const Address& own, const Address& first) : own_(own) { ranks_[first]; }
 
-  /// Judges the last round whose samples have come in, and returns the questions of the next: one for each machine.
+  /// Judges the last round whose samples have come in, and returns the questions of the next: one for each machine,
+  /// and a second, by way of another rank, for each that has stopped answering the first.
   std::vector<Question> next_round(Time now);
   /// Returns the questions to machines that the answer has revealed.
   std::vector<Question> take(const wire::Survey& answer);
@@ -54,6 +55,8 @@ class JobView {
   bool has_ended() const { return round_ - answered_in_ > kRoundsShown; }
   /// The one with the most blame comes first.
   std::vector<MachineRow> machines() const;
+  /// The machine with the most blame, unless its lead over some other is small, or may be chance.
+  std::optional<Address> slowest() const;
   std::vector<RankRow> ranks() const;
 
  private:
@@ -70,19 +73,30 @@ class JobView {
   struct Tally {
     double sent = 0, received = 0, shared = 0;  ///< Bytes a second.
     double packets = 0, retransmissions = 0, samples = 0, waiting = 0, blame = 0;
+    double stale_blame = 0;  ///< The part of `blame` that went to ranks whose samples are of an earlier round.
     std::map<Address, int> waited_for;
+  };
+  /// When a machine last answered.
+  struct Reach {
+    std::uint64_t directly_in = 0, answered_in = 0;  ///< The second counts answers that a rank has forwarded too.
+    std::uint16_t port = 0;                          ///< That of the rank that answered.
   };
   using Round = std::map<Address, Tally>;
 
   static Address machine_of(const Address& rank) { return {rank.ip}; }
   bool is_silent(const Rank& rank) const;
+  bool knows_machine_of(const Address& rank) const;
   void forget_ranks_that_are_gone();
   Question question_for(const Address& machine, bool explores) const;
+  std::optional<Address> choose_forwarder() const;
+  std::optional<Question> by_way_of(const Address& forwarder, const Question& direct);
+  bool leads_beyond_chance(const Address& leader, const Address& other) const;
   void tally(Round& round, Time taken_at);
   void blame(Round& round);
 
   const Address own_;
   std::map<Address, Rank> ranks_;
+  std::map<Address, Reach> reach_;  ///< By machine.
   std::uint64_t round_ = 0, answered_in_ = 0;
   std::deque<Time> asked_at_;  ///< Of the last two rounds.
   std::deque<Round> shown_;

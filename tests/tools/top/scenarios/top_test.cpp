@@ -156,6 +156,33 @@ END
       must await 30 1 '^night: 96 ranks on 6 machines'
     )sh"},
 
+    // The job goes on by other paths. Then a rank behind the fault is stopped, and only that one is silent.
+    {.name = "top_calls_rerouted_rank_silent",
+     .cases = {"adapter", "own_adapter", "detour"},
+     .seconds = 25,
+     .script = R"sh(
+      adapter() { netlab unplug 1 0; }; own_adapter() { netlab unplug 0 0; }; detour() { netlab cut 0 1; }
+      RAILS=2 lab 3 clean
+      [ $1 = detour ] || export SENNIT_INTERFACE=eth0,eth1
+      SENNIT_PEER_TIMEOUT=1min machines 3 7000 120 -n 6 -- sennit night --steps 100000 --step-bytes 20KB --sleep-ms 20
+      within 30 netlab on 0 sennit top --listen 9464 &
+      are_up() {
+        logged netlab on 0 bash -c 'exec 3<>/dev/tcp/127.0.0.1/9464; printf "GET /metrics HTTP/1.0
+
+" >&3; cat <&3'
+        (($(count '^sennit_rank_up') == 6 && $(count '^sennit_rank_up.* 1$') == $1))
+      }
+      control within 30 are_up 6
+      sleep 2
+      control $1
+      sleep 5
+      for _ in {1..10}; do must are_up 6; sleep 0.5; done
+      source "$here/views.sh"; must within 15 sees '6 ranks on 3 machines'; has 0 silent
+      netlab on 1 kill -STOP $(netlab on 1 pgrep -n -f '^sennit night')
+      sleep 2
+      must within 10 are_up 5
+    )sh"},
+
     {.name = "top_says_what_is_wrong", .script = R"sh(
       logged sennit top; has 1 'no rank of yours runs on this machine'
       logged sennit top $$; has 1 'has no Sennit domain open'
