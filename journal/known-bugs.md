@@ -41,7 +41,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K23 | The message of a closed Python receive comes after a later one. | [Fixed](bugs/python_closed_receive_reorders_messages.md): `python_closed_receive_reorders_messages`. |
 | K126 | A repeated `--begin` starts a second job of one name. | **Open:** `begin_starts_second_job_behind_cut`. Without a cut it is fixed: `begin_starts_second_job`. |
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
-| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | **Open:** `restarted_keeps_earlier_holders_message`. That remains only if nobody answers at that address. The second is fixed: `restart_admits_ancient_life`. |
+| K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | Both are fixed: `restarted_keeps_earlier_holders_message` and `restart_admits_ancient_life`. |
 | K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
 | K130 | An accumulate that a second computation finishes mixes two roundings. | [Fixed](accumulate.md#telling-two-computations-apart): `tally_mixes_computations`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |

@@ -55,7 +55,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [leaver_forgets_spares_after_leader_dies](leaver_forgets_spares_after_leader_dies.md) | open | A leaver passes nothing to paused spares if the leader dies |
 | [send_to_woken_peer_is_reset](send_to_woken_peer_is_reset.md) | open | A send to a peer that has just woken can fail |
 | [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
-| [refresh_blames_another_rank](refresh_blames_another_rank.md) | open | `refresh` fails an operation in the name of another rank |
+| [refresh_blames_another_rank](refresh_blames_another_rank.md) | fixed | `refresh` fails an operation in the name of another rank |
 | [random_kills_hung_once](random_kills_hung_once.md) | open | A training job once did not recover from a kill |
 | [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
 | [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
@@ -909,7 +909,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [run_ends_running_teams_for_anothers_wait](run_ends_running_teams_for_anothers_wait.md) | open |
 | [run_hangs_when_wrapped_rank_needs_terminal](run_hangs_when_wrapped_rank_needs_terminal.md) | open |
 | [run_hangs_when_rank_needs_terminal](run_hangs_when_rank_needs_terminal.md) | fixed |
-| [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | open |
+| [dead_rank_is_blamed_on_the_key](dead_rank_is_blamed_on_the_key.md) | fixed |
 | [recover_spins_after_lack_of_memory](recover_spins_after_lack_of_memory.md) | open |
 | [repeated_recover_reports_nobody](repeated_recover_reports_nobody.md) | fixed |
 | [contact_points_take_other_jobs_root](contact_points_take_other_jobs_root.md) | fixed |

@@ -10,4 +10,4 @@
 
 **Test.** The scenario `join_hides_version_mismatch` imitates 0.3. The finder's check with the real 0.3 passes too.
 
-**Cost.** One more endpoint while the server is silent. A program's endpoint that calls one of the library's own by mistake gets `peer_refused`, and not silence.
+**Cost.** One more endpoint while the server is silent. A program's endpoint that called one of the library's own by mistake got `peer_refused`, until [a later fix](dead_rank_is_blamed_on_the_key.md).

@@ -13,6 +13,6 @@ At a new address that is any which is not known to be old, as after `insert`. At
 
 **An earlier holder's messages (K128).** If the new life had not spoken yet, what an earlier holder of its new address had left at closing was taken for the peer's. `restarted` without an identity now calls at the address if such messages wait, as it does at the old address, and drops them if another incarnation answers. That costs a round trip, or the timeout if the address is vacant. The test is `Replaced.WhatAnEarlierHolderOfTheNewAddress*`.
 
-If nobody answers, the last holder counts as the successor. No other choice is possible: the calls and packets are exactly those of this page's own bug, in which the messages must stay. An identity tells the two apart.
+If nobody answers, the calls and packets are exactly those of this page's own bug, in which the messages must stay. The last holder used to count as the successor. Now `restarted` keeps the messages and fails with `ambiguous_restart`, as it does at the old address, and a second call with the identity decides. One condition, `keeps_ambiguous_messages`, says both when to call at the address and when to refuse. The scenario is `restarted_keeps_earlier_holders_message`.
 
 At the old address, an incarnation that nobody else had named was [left for later](restarted_in_place_drops_successors_messages.md).

@@ -7,6 +7,6 @@ namespace sennit {
 
 /// Processes of different wire versions refuse each other with `Errc::version_mismatch`. It is raised in the first
 /// release after any such format has changed (docs/installing.md).
-inline constexpr std::uint8_t kWireVersion = 6;
+inline constexpr std::uint8_t kWireVersion = 7;
 
 }  // namespace sennit

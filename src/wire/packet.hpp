@@ -47,9 +47,13 @@ inline bool checksum_holds(ConstBytes packet) {
 
 /// The bits, beside the kind, in which an `auth_reject` names its sender's wire version. Version 1 left them at zero.
 constexpr std::byte version_bits(std::uint8_t version) { return std::byte((version - 1) << 4); }
-inline bool rejected_by_another_version(ConstBytes rejection) {
-  return (rejection[kPrefixBytes - 1] & ~std::byte(kKindMask)) != version_bits(kWireVersion);
+inline bool names_version(ConstBytes rejection, std::uint8_t version) {
+  return (rejection[kPrefixBytes - 1] & ~std::byte(kKindMask)) == version_bits(version);
 }
+/// No release has this version. Those before wire version 7 report an `auth_reject` that names it as a mismatch, and
+/// later ones ignore it.
+inline constexpr std::uint8_t kNoVersion = 16;
+static_assert(version_bits(kWireVersion) != version_bits(kNoVersion));
 
 /// A `stateless_reset`, an `auth_reject` or a `translated`: the prefix alone, and so never larger than what it answers.
 /// No version may change this layout, since it is how two versions find out about each other.

@@ -479,7 +479,7 @@ TEST_P(Replaced, WhatTheSuccessorHasLeftAtClosingStaysAndWhatCameFromThereEarlie
     Node successor(settings, {address});
     inject_and_close(successor, told, 2);
 
-    EXPECT_EQ(told.peers.restarted(kOther, address), moves ? Errc::ok : Errc::ambiguous_restart);
+    EXPECT_EQ(told.peers.restarted(kOther, address), Errc::ambiguous_restart);
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 1)), Errc::no_message) << moves;
     EXPECT_EQ(told.outcome(told.endpoint.peek(kAnyPeer, 2)), Errc::ok) << moves;
   }

@@ -236,6 +236,15 @@ Status AddressVectorState::restarted(Peer peer, const Address& address, std::uin
 
 Status AddressVectorState::ranks_restarted(const std::map<Peer, Identity>& successors) try {
   Replacements known;  // The caller has refused them already.
+  // A failure names whoever has its address when it is reported. So what is pending fails before any number moves.
+  for (const auto& [rank, successor] : successors) {
+    const std::optional<PeerIndex> was_at = index_of(rank);
+    if (!was_at || table_.address_of(*was_at) == successor.address) continue;
+    for (Stack* stack : domain().inspector.stacks()) {
+      if (&stack->peers() == this) stack->give_up(*was_at, Errc::peer_restarted);
+    }
+  }
+  progress().posted();
   // Ranks may have taken each other's addresses, even in a cycle. So a holder first steps aside, to where nobody is.
   for (const auto& [rank, successor] : successors) {
     const auto holder = successors.find(number_of(table_.intern(successor.address)));

@@ -378,7 +378,8 @@ LastMet Stack::judge_last_met(const Restart& restart) const {
 }
 
 bool Stack::keeps_ambiguous_messages(const Restart& restart) const {
-  return judge_last_met(restart) == LastMet::unidentified && messenger_.keeps_messages_of(restart.now_at);
+  return restart.successor == 0 && judge_last_met(restart) != LastMet::unknown &&
+         messenger_.keeps_messages_of(restart.now_at);
 }
 
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
@@ -386,7 +387,7 @@ void Stack::fence_old_incarnation(const Restart& restart) {
   const PeerIndex was_at = restart.was_at, now_at = restart.now_at;
   // Only messages whose fate depends on the answer are worth a call at an address that may be vacant.
   LastMet last_met = judge_last_met(restart);
-  const bool calls = restart.successor == 0 && last_met != LastMet::unknown && messenger_.keeps_messages_of(now_at);
+  const bool calls = keeps_ambiguous_messages(restart);
   const bool pings = calls || router_.in_contact(now_at);
   if (last_met == LastMet::unidentified && !pings) last_met = LastMet::unknown;
   successors_.erase(now_at);

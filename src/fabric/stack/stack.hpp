@@ -39,7 +39,7 @@ class Stack {
   /// Starts to cut off a peer that the application says has restarted. Nothing more comes from the old incarnation once
   /// `fencing` is false.
   void fence_old_incarnation(const Restart& restart);
-  /// Whether messages wait that may be the old incarnation's or the new one's.
+  /// Whether messages wait that may be the new incarnation's, or those of an earlier holder of its address.
   bool keeps_ambiguous_messages(const Restart& restart) const;
   /// Whom each transport has last met at the peer's address.
   std::array<Acquaintance, 2> acquaintances_at(PeerIndex peer) const;
@@ -78,7 +78,7 @@ class Stack {
   void suspend();
   void resume();
   void disown_and_close();
-  void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
+  void give_up(PeerIndex peer, Errc reason = Errc::peer_unreachable) { router_.abort(peer, reason); }
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
   std::optional<std::uint64_t> words_left_at(const Address& address) const;

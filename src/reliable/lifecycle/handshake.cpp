@@ -69,16 +69,19 @@ void Handshake::take(const Address& from, ConstBytes packet, std::size_t arrived
     const auto peer = peer_with_our_nonce(from, wire::id_of(packet));
     if (peer && !sessions_[*peer].took_packet) options_.on_obstacle(from, Obstacle::translated);
   } else if (const auto peer = sessions_.connecting_with(wire::id_of(packet))) {
-    sessions_.abort(*peer, wire::rejected_by_another_version(packet) ? Errc::version_mismatch : Errc::peer_refused);
+    if (wire::names_version(packet, wire::kNoVersion)) return;
+    sessions_.abort(*peer, wire::names_version(packet, kWireVersion) ? Errc::peer_refused : Errc::version_mismatch);
   }
 }
 
 void Handshake::take_hello(const Address& from, ConstBytes packet, std::size_t arrived_bytes, Time now) {
   // One of us has yet to hear of a recovery, so a refusal would fail what is merely early, or is about to be revoked.
-  // But no recovery leads to the library's own epoch, and version 0.3 joins a job in epoch 0.
-  const auto epoch = wire::claimed_epoch(packet);
-  if (epoch && *epoch != options_.epoch && (*epoch != 0 || options_.epoch != kLibraryEpoch)) {
+  if (const auto epoch = wire::claimed_epoch(packet); epoch && *epoch != options_.epoch) {
     ++statistics_.dropped_stale_hello;
+    // Release 0.3 joins a job in epoch 0, and must be told why it cannot. Any other caller is looking for an earlier
+    // holder of this port.
+    if (*epoch == 0 && options_.epoch == kLibraryEpoch)
+      hellos_.reject(from, Kind::auth_reject, wire::id_of(packet), arrived_bytes, now, wire::kNoVersion);
     return;
   }
   const auto hello = wire::verify(packet, options_.job_key);

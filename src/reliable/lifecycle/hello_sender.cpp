@@ -45,14 +45,15 @@ void HelloSender::send_unsent(std::size_t most, Time now) {
   }
 }
 
-void HelloSender::reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now) {
+void HelloSender::reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now,
+                         std::uint8_t version) {
   RateLimit& limit = sessions_.peer_at(to) ? rejections_to_peers_ : rejections_to_unknown_;
   if (!limit.allows(now)) return;
   // A packet that is so small came in no envelope, and so by the direct path.
   const bool must_go_bare = asked_bytes < wire::Envelope::kBytes + wire::kPrefixBytes;
   packet_builder_.send_or_drop(
       must_go_bare ? paths::Departure{.to = to} : paths_.depart(to, {.needs_source = true}, now),
-      wire::make_rejection(kind, id));
+      wire::make_rejection(kind, id, version));
 }
 
 bool HelloSender::reset(const Address& to, std::uint64_t session_id, Time now) {

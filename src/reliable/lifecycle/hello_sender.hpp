@@ -34,7 +34,8 @@ class HelloSender {
 
   /// Tells the sender of the packet with this `id` that it was not accepted, unless too many have been told so lately.
   /// The answer is never larger than `asked_bytes`, the size in which that packet arrived.
-  void reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now);
+  void reject(const Address& to, wire::Kind kind, std::uint64_t id, std::size_t asked_bytes, Time now,
+              std::uint8_t version = kWireVersion);
   /// Tells a peer that the session is over whose packets bore this id. Returns false if the provider has no room.
   bool reset(const Address& to, std::uint64_t session_id, Time now);
   /// The answer to a FIN is what any later copy of it will draw too.

@@ -32,11 +32,11 @@ class Wire {
     int number;
     MUST(sennit_insert(endpoint_, &address, &number));
   }
-  bool restarted(u64 node, const Board::Entry& peer, bool in_place) {
+  bool restarted(u64 node, const Board::Entry& peer, bool /*in_place*/) {
     const sennit_identity successor{address_of(peer), {}, peer.incarnation};
     int error = getenv("IDENTITIES") ? sennit_restarted_as(endpoint_, node, &successor)
                                      : sennit_restarted(endpoint_, node, &successor.address);
-    if (in_place && error == SENNIT_AMBIGUOUS_RESTART) {
+    if (error == SENNIT_AMBIGUOUS_RESTART) {
       if (peer.incarnation == 0) return false;
       error = sennit_restarted_as(endpoint_, node, &successor);
     }

@@ -21,13 +21,12 @@ class Wire {
     const auto address = *sennit::Address::parse(peer.name);
     named&& peer.incarnation ? peers_.insert(address, peer.incarnation) : peers_.insert(address);
   }
-  /// Returns false if the library asks which incarnation is meant, and the peer has not published its own. It may ask
-  /// only about a restart in place.
-  bool restarted(u64 node, const Board::Entry& peer, bool in_place) {
+  /// Returns false if the library asks which incarnation is meant, and the peer has not published its own.
+  bool restarted(u64 node, const Board::Entry& peer, bool /*in_place*/) {
     const sennit::Identity successor(*sennit::Address::parse(peer.name), peer.incarnation);
     sennit::Status status = getenv("IDENTITIES") ? peers_.restarted(sennit::Peer(node), successor)
                                                  : peers_.restarted(sennit::Peer(node), successor.address);
-    if (in_place && status == sennit::Errc::ambiguous_restart) {
+    if (status == sennit::Errc::ambiguous_restart) {
       if (peer.incarnation == 0) return false;
       status = peers_.restarted(sennit::Peer(node), successor);
     }

@@ -24,19 +24,27 @@ SENNIT_PROGRAM(restart_at_strangers_address) {
   if (!stranger.endpoint.hand_over(Sends::copied)) return 2;
   stranger.endpoint.close();
   const Identity successor = Node(Settings::from_environment(), {address}).endpoint.identity();
-  (argv[1] ? told.peers.restarted(peer, address) : told.peers.restarted(peer, successor)).check();
+  if (argv[1] && told.peers.restarted(peer, address) != Errc::ambiguous_restart) return 1;
+  told.peers.restarted(peer, successor).check();
   return told.endpoint.async_peek(peer, 1).wait().status.ok();
 }
 
-// An accumulate has reached half of its elements. Another finishes it, with values that differ in their last bit.
+// An accumulate has reached half of its elements. Another tries to finish it, with values that differ in their last
+// bit.
 SENNIT_PROGRAM(accumulate_twice) {
   Node sender, owner;
   std::array<float, 2> sums{};
-  std::uint64_t done = 0;
-  const MemoryRegion target(owner.domain, sums), tally(owner.domain, bytes_of(done));
+  std::array<std::uint64_t, 2> words{};
+  const MemoryRegion target(owner.domain, sums), tally(owner.domain, words);
   const Peer peer = sender.peers.insert(owner.endpoint.identity());
-  const Accumulation how{.type = AtomicType::f32, .once = tally.remote()};
-  for (const auto& values : {std::vector(1, 1.0F), std::vector(2, argv[1] ? 1 + 0x1p-23F : 1.0F)})
-    sender.endpoint.async_accumulate(peer, target.remote(), values, how).wait().check();
-  return sums[0] != sums[1];
+  const Accumulation how{.type = AtomicType::f32, .once = tally.remote(), .digest = tally.remote() + 8};
+  const auto add = [&](float value) {
+    const std::array values{value, value};
+    return sender.endpoint.async_accumulate(peer, target.remote(), values, how).wait().status;
+  };
+  add(1).check();
+  words[0] = 1, sums[1] = 0;
+  if (argv[1] && add(1 + 0x1p-23F) != Errc::values_differ) return 1;
+  add(1).check();
+  return sums != std::array{1.0F, 1.0F};
 }

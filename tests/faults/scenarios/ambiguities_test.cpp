@@ -8,16 +8,7 @@ static const sennit::test::Scenarios kTable{
 
     {.name = "restarted_keeps_earlier_holders_message",
      .seconds = 10,
-     .open = "the stranger's message passes for the peer's",
      .script = "control restart_at_strangers_address; restart_at_strangers_address address"},
 
-    {.name = "tally_mixes_computations",
-     .open = "the elements come from both",
-     .script = "control accumulate_twice; accumulate_twice rounded"},
-
-    {.name = "stopped_clocks_hide_old_packet", .seconds = 25, .open = "the packet is taken", .script = R"sh(
-      export SENNIT_INTERFACE=lo SENNIT_PROVIDERS=udp
-      control timeout 100 suspended before
-      timeout 100 suspended before all-clocks
-    )sh"},
+    {.name = "tally_mixes_computations", .script = "control accumulate_twice; accumulate_twice rounded"},
 };

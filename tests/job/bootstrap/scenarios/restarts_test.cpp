@@ -144,7 +144,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Another launcher's bootstrap server takes a dead rank's port, or nobody does.
-    {.name = "dead_rank_is_blamed_on_the_key", .seconds = 10, .open = "a send ends as peer_refused", .script = R"sh(
+    {.name = "dead_rank_is_blamed_on_the_key", .seconds = 10, .script = R"sh(
       trial() {
         rm -f dead joined go; : >"$log"
         pair 90 --providers udp -- sender_to_dead & launcher=$!

@@ -25,10 +25,10 @@ static const sennit::test::Scenarios kTable{
     {.name = "doctor_crashes_on_repeated_adapter", .seconds = 10, .script = kTwoAdapters + R"sh(
       doctors eth0,10.201.0.0/16,eth1 1; has 4 '^ok +path +UDP passes'
     )sh"},
-    // The other doctor's header is an earlier one, of wire version 6.
+    // The other doctor's header is of an earlier revision, and of this wire version.
     {.name = "doctor_says_compatible_builds_refuse", .script = R"sh(
       lab 2
-      netlab on 1 bash -c 'while sleep 0.1; do printf "sdoctor\6" >/dev/udp/h0/7470; done' &
+      netlab on 1 bash -c 'while sleep 0.1; do printf "sdoctor\7" >/dev/udp/h0/7470; done' &
       logged netlab on 0 sennit doctor h1; has 1 '^PROBLEM +path version'; has 0 'will refuse'
     )sh"},
     {.name = "doctor_needs_adapters_own_address", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
