@@ -34,7 +34,9 @@ Image migrate(int shot, int rank, int ranks, Duration work) {
 class Farm {
  public:
   Farm(int shots, int team_size, Duration shot_time)
-      : job_(Job::join({.survive = true, .team_size = team_size})), work_(shot_time * team_size), shots_(shots) {
+      : job_(Job::join({.survive = true, .team_size = team_size, .teams_redo_lost_work = true})),
+        work_(shot_time * team_size),
+        shots_(shots) {
     for (Letter& letter : inbox_) expect(letter);
   }
 
@@ -161,7 +163,7 @@ class Farm {
   Endpoint& wide_ = job_.wide_endpoint();
   const Duration work_;
   const int shots_;
-  Checkpoint checkpoint_{job_};
+  Checkpoint checkpoint_{job_, {.may_grow = true, .may_shrink = true}};
   Image sum_;
   std::vector<std::uint8_t>
       marks_;  ///< One for each shot. One more says that the result is out, and every team keeps it.

@@ -15,6 +15,9 @@ namespace checkpoint {
 class Ledger;
 }
 
+/// The exit status of a job that is saved but unfinished, and must be run again. It is EX_TEMPFAIL of sysexits.h.
+inline constexpr int kExitRunAgain = 75;
+
 /// A process's place in a job that no launcher of ours describes. The program passes one address from rank 0 to the
 /// others by its own means, and gives all ranks the same `Settings::key`.
 struct ManualLaunch {
@@ -49,8 +52,14 @@ struct JoinOptions {
   /// If not 0, the job is elastic and is made of *teams* of so many ranks, which fail alone. The `Job` then stands for
   /// this rank's team, except in `finish` and in the calls that say otherwise.
   int team_size = 0;
-  /// Whether a spare that will never be needed ends its process, with status 0. If not, `join` throws `Errc::closed`.
+  /// Whether a spare that will never be needed ends its process, with `Job::exit_status`. If not, `join` throws
+  /// `Errc::closed`.
   bool unneeded_spare_exits = true;
+  /// The program's word that its other teams do the work of one that is gone, as a farm's do. Without it, a team cannot
+  /// leave with a checkpoint that has no folder, and the job cannot finish while a team's folder has no team. Both then
+  /// give `Errc::data_lost`. It is off because only the program knows, and a wrong yes would hide undone work. See
+  /// journal/endings.md.
+  bool teams_redo_lost_work = false;
 };
 
 struct RecoveryOptions {
@@ -66,8 +75,8 @@ struct RecoveryOptions {
 struct Recovery {
   std::vector<int> lost;          ///< The ranks that are gone, as they were numbered before.
   std::vector<int> replacements;  ///< The ranks that are new processes, as they are numbered now.
-  /// Whether this process has left the job on notice, and should exit with status 0. The lists are then empty.
-  /// Any `recover` can say so, and a further one throws `Errc::closed`.
+  /// Whether this process has left the job on notice, and should exit with `Job::exit_status`. The lists are then
+  /// empty. Any `recover` can say so, and a further one throws `Errc::closed`.
   bool has_left = false;
 };
 
@@ -150,6 +159,7 @@ class SENNIT_API Job {
   /// Waits until every rank has called it. Either it returns on all survivors, and the job is over, or it throws on
   /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, but may leave the
   /// wait to the process's exit. If that `finish` fails, so does the process. See docs/recovery.md.
+  /// It also ends the job if it throws `Errc::data_lost`: see `JoinOptions::teams_redo_lost_work`.
   void finish(const OnWait& on_wait = {});
   /// Leaves a surviving job as a rank that has failed, as the destructor does while an exception is in flight. It is
   /// `revoke`, but first lets the others end the collectives that this rank has ended. The regions close.
@@ -163,6 +173,10 @@ class SENNIT_API Job {
   /// Says that this process is to leave at the next `resize`, as the signal in `SENNIT_JOB_NOTICE` does. It is safe in
   /// a signal's handler.
   static void give_notice() noexcept;
+  /// The status with which this process should exit: `kExitRunAgain` once all ranks of its job have left on notice with
+  /// their state saved, 1 once the job has lost work or could not finish, and otherwise 0. The library turns an exit
+  /// with status 0 into one with this status.
+  static int exit_status() noexcept;
   /// A collective of `world`. Returns on all ranks whether one has had notice, or else whether spares wait while the
   /// job has fewer ranks than `size`. By default that is the launcher's size, or the `team_size`.
   bool should_resize(std::optional<int> size = {}, const OnWait& on_wait = {});

@@ -127,7 +127,8 @@ struct Job::State : JobState {
   ~State() {
     if (!survival || !world) return;
     if (survival->has_finished()) {
-      record.note_finish();
+      const std::optional<Error> loss = survival->note_end();
+      if (loss && !program().knows_of_failure()) Log(fabric.settings()).write(LogLevel::warn, "{}", loss->what());
       return;
     }
     // The others revoke the epoch when the monitor closes. Nothing would tell us so, and they answer nothing more.
@@ -263,6 +264,7 @@ void Job::State::join(Pmix* pmix, const JoinOptions& options, const JoinWait& wa
   if (size > 1 && root == Address{}) find_root(pmix, options, wait);
   if (size == 1) keep_lone_ledger();
   if (launch.shape.first_size != 0) record.note(RankRecord::Standing::spare);
+  ledger->team.redo_lost_work = options.teams_redo_lost_work;
   if (options.survive) return survival.emplace(*this).join(wait);
   if (size > 1) register_rank(wait);
   adopt_address_table();
@@ -498,8 +500,8 @@ Job Job::join(const JoinOptions& options) {
       throw Error(Errc::timed_out, "cannot join the job: the one at this root has ended, and no other has begun");
     } catch (const recovery::NotNeeded&) {
       state.reset();
-      if (options.unneeded_spare_exits) std::exit(EXIT_SUCCESS);
-      throw Error(Errc::closed, "this spare is not needed: the job has finished, or the process has had notice");
+      if (options.unneeded_spare_exits) std::exit(exit_status());
+      throw Error(Errc::closed, "this spare is not needed: the job has ended, or the process has had notice");
     }
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
@@ -585,11 +587,11 @@ void Job::finish(const std::function<void()>& on_wait) {
     state_->program().note_reported(Errc::revoked);
     throw;
   }
-  state_->record.note_finish();
 }
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
 
 void Job::give_notice() noexcept { recovery::give_notice(); }
+int Job::exit_status() noexcept { return recovery::exit_status(); }
 bool Job::should_resize(std::optional<int> size, const OnWait& on_wait) {
   return state_->surviving().should_resize(size, on_wait);
 }

@@ -95,10 +95,15 @@ class Worker {
   const std::optional<int> wanted_ = std::getenv("WANTED") ? std::optional(number_in("WANTED", 0)) : std::nullopt;
   const std::chrono::seconds wait_{number_in("WAIT_SECONDS", 0)};
   const Duration patience_ = wait_ < 0s ? kForever : wait_;
-  Job job_ = Job::join({.survive = true, .team_size = number_in("TEAM_SIZE", 0)});
+  Job job_ = Job::join(
+      {.survive = true, .team_size = number_in("TEAM_SIZE", 0), .teams_redo_lost_work = number_in("REDO", 0) != 0});
   std::uint64_t visits_ = 0;
   MemoryRegion region_{job_.domain(), bytes_of(visits_), {.key = kVisitsKey}};
-  Checkpoint checkpoint_{job_, {.folder = std::getenv("FOLDER") ? std::getenv("FOLDER") : "", .disk_every = 1000}};
+  Checkpoint checkpoint_{job_,
+                         {.folder = std::getenv("FOLDER") ? std::getenv("FOLDER") : "",
+                          .disk_every = 1000,
+                          .may_grow = true,
+                          .may_shrink = true}};
   int step_ = 0;
   std::vector<int> items_;
   const NamedBuffers state_{{"step", step_}, {"items", items_}};

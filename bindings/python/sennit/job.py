@@ -22,6 +22,8 @@ from .group import Group
 
 T = TypeVar("T")
 _PIECE_BYTES = 1 << 20
+EXIT_RUN_AGAIN: int = _core.Endpoint.EXIT_RUN_AGAIN
+"""The exit status of a job that is saved but unfinished, and must be run again: 75."""
 
 
 class ManualLaunch(NamedTuple):
@@ -46,6 +48,7 @@ def join(
     manual: ManualLaunch | None = None,
     first_size: int | None = None,
     team_size: int | None = None,
+    teams_redo_lost_work: bool = False,
     **settings: object,
 ) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
@@ -53,16 +56,23 @@ def join(
     `with`, whose end raises what `finish` does. Only a `finish` within the recovering loop outlives such a failure.
 
     With `first_size` the job starts with so many of the launcher's ranks, and the others wait here as spares. One that
-    is never needed raises `SystemExit(0)`. With `team_size` it is made of teams that fail alone, and the `Job` stands
-    for this rank's team. See docs/growing.md."""
+    is never needed raises `SystemExit(Job.exit_status())`. With `team_size` it is made of teams that fail alone, and
+    the `Job` stands for this rank's team. A team that is lost gives `DataLost`, unless `teams_redo_lost_work` says that
+    the others do its work. See docs/growing.md."""
     try:
         core = _core.Endpoint.join(
-            setting_texts(settings), seconds(timeout), survive, manual, first_size or 0, team_size or 0
+            setting_texts(settings),
+            seconds(timeout),
+            survive,
+            manual,
+            first_size or 0,
+            team_size or 0,
+            teams_redo_lost_work,
         )
     except Closed as error:
         if not survive:
             raise
-        raise SystemExit(0) from error
+        raise SystemExit(Job.exit_status()) from error
     if survive:
         let_workers_outlive_notice()
     return Job(core, survive, bool(team_size))
@@ -78,7 +88,7 @@ class Recovery(NamedTuple):
 
     @property
     def has_left(self) -> bool:
-        """Whether this process has left the job on notice, and should exit with status 0."""
+        """Whether this process has left the job on notice, and should exit with `Job.exit_status()`."""
         return isinstance(self, _Departure)
 
 
@@ -211,7 +221,8 @@ class Job(Endpoint):
         self._core.revoke()
 
     def finish(self) -> None:
-        """Waits for all ranks to call it. It returns on all survivors, or raises `PeerFailed` on all."""
+        """Waits for all ranks to call it. It returns on all survivors, or raises `PeerFailed` on all. If it
+        raises `DataLost`, the job is over without a team's work."""
         self._core.finish()
         self._has_finished = True
 
@@ -219,6 +230,12 @@ class Job(Endpoint):
     def give_notice() -> None:
         """Says that this process is to leave at the next `resize`, as the signal in SENNIT_JOB_NOTICE does."""
         _core.Endpoint.give_notice()
+
+    @staticmethod
+    def exit_status() -> int:
+        """The status with which this process should exit: `EXIT_RUN_AGAIN` once all ranks have left on notice with
+        their state saved, 1 once the job has lost work, and otherwise 0. An exit with status 0 is turned into it."""
+        return _core.Endpoint.exit_status()
 
     @guarded
     def should_resize(self, size: int | None = None) -> bool:

@@ -13,7 +13,8 @@ namespace {
 using LaunchTuple = std::tuple<int, int, std::string, py::object, std::string, py::object>;
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive,
-                                     const std::optional<LaunchTuple>& place, int first_size, int team_size) {
+                                     const std::optional<LaunchTuple>& place, int first_size, int team_size,
+                                     bool teams_redo_lost_work) {
   std::optional<ManualLaunch> manual;
   if (place) {
     const auto announce = [&](const Address& root) {
@@ -41,7 +42,8 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
                                                      .manual = manual,
                                                      .first_size = first_size,
                                                      .team_size = team_size,
-                                                     .unneeded_spare_exits = false}),
+                                                     .unneeded_spare_exits = false,
+                                                     .teams_redo_lost_work = teams_redo_lost_work}),
                                           survive);
 }
 
@@ -219,6 +221,7 @@ py::bytes all_gather(EndpointHandle& self, py::handle mine) {
 }  // namespace
 
 void define_job(py::class_<EndpointHandle>& endpoint) {
+  endpoint.attr("EXIT_RUN_AGAIN") = kExitRunAgain;
   endpoint.def_static("join", &join)
       .def_property_readonly("rank", [](EndpointHandle& self) { return place_of(self).rank; })
       .def_property_readonly("size", [](EndpointHandle& self) { return place_of(self).size; })
@@ -230,6 +233,7 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
       .def("finish", &finish)
       .def_static("obey_only", &obey_only)
       .def_static("give_notice", &Job::give_notice)
+      .def_static("exit_status", &Job::exit_status)
       .def("should_resize", &should_resize)
       .def("leaving", [](EndpointHandle& self) { return InUse(self), std::vector(self.job().leaving()); })
       .def("resize", &resize)

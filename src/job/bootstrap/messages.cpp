@@ -110,7 +110,7 @@ void put_body(Message& out, const Rejoined& rejoined) {
 }
 
 void put_body(Message& out, const Refusal& refusal) {
-  put(out, refusal.code);
+  put(out, refusal.code, refusal.ending);
   for (const char letter : refusal.text.substr(0, Refusal::kMaxText)) put(out, letter);
 }
 
@@ -153,10 +153,13 @@ std::optional<Answer> decode_rejoined(ConstBytes in) {
 
 std::optional<Answer> decode_refusal(ConstBytes in) {
   Errc code{};
-  if (!take(in, code) || code == Errc::ok || code > Errc::system || in.size() > Refusal::kMaxText) return std::nullopt;
+  membership::Ending ending{};
+  if (!take(in, code, ending) || !is_valid(ending) || code == Errc::ok || code > Errc::system ||
+      in.size() > Refusal::kMaxText)
+    return std::nullopt;
   std::string text(reinterpret_cast<const char*>(in.data()), in.size());
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');  // It will be printed.
-  return Refusal{code, std::move(text)};
+  return Refusal{code, std::move(text), ending};
 }
 
 std::optional<Answer> decode_notice(ConstBytes in) {
@@ -189,6 +192,7 @@ Message encode(const Request& request) {
   Message out;
   put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape);
   if (request.kind == Request::Kind::refresh) put(out, request.question);
+  if (request.kind == Request::Kind::announce) put(out, request.ending);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
@@ -207,6 +211,8 @@ std::optional<Request> decode_request(ConstBytes bytes) {
   if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape))
     return std::nullopt;
   if (request.kind == Request::Kind::refresh && !take(bytes, request.question)) return std::nullopt;
+  if (request.kind == Request::Kind::announce && !(take(bytes, request.ending) && is_valid(request.ending)))
+    return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::failed || !take_ips(bytes, request.adapters))
     return std::nullopt;
   if (!take_members(bytes, request.members) || request.members.size() > Request::kMaxMembers) return std::nullopt;

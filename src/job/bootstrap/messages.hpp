@@ -75,7 +75,7 @@ struct Request {
     give_up,  ///< The member has waited long enough, and asks who is missing.
     /// Who has rejoined since `epoch`? A member says by this that it is in `recover`.
     refresh,
-    /// A job that survives failures is running, and these are some of its members. With no members, it has finished.
+    /// A job that survives failures is running, and these are some of its members. With no members, it has ended.
     announce,
     /// A replacement asks for the job. It is answered with the members that were last announced. If none were,
     /// it is answered at the next announcement, unless that is of a view before `epoch`. A spare first gets a `Notice`.
@@ -96,8 +96,9 @@ struct Request {
   Address reply_to{};  ///< Where the sender takes a `Notice`, or the answer to `refresh` or `inquire`.
   /// The addresses of the adapters on the members' machine, if they use several: at most `kMostAdapters`.
   std::vector<Ip> adapters{};
-  std::uint64_t question = 0;  ///< A number that the answer to `refresh` repeats.
-  membership::Shape shape{};   ///< How the members that arrive want the job to begin.
+  std::uint64_t question = 0;   ///< A number that the answer to `refresh` repeats.
+  membership::Shape shape{};    ///< How the members that arrive want the job to begin.
+  membership::Ending ending{};  ///< In an `announce` without members, how the job has ended.
 
   bool operator==(const Request&) const = default;
 };
@@ -148,6 +149,7 @@ struct Refusal {
 
   Errc code = Errc::invalid_argument;
   std::string text;
+  membership::Ending ending{};  ///< If the reason is that the job has ended, how it has.
 
   bool operator==(const Refusal&) const = default;
 };

@@ -14,7 +14,8 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
+constexpr int kFirstFreeDescriptor = 3;             // The launcher may have been started without a standard error.
+constexpr std::uint8_t kEnded = 1, kSuspended = 2;  // For `Page::end`, which is 0 until then.
 
 // A launcher and its ranks may be of different builds, so no field may move. New ones come off the end of `referral`.
 struct Page {
@@ -24,7 +25,7 @@ struct Page {
   Ip own_ip{};
   std::uint16_t size = 0;
   std::array<std::byte, 4038> referral{};
-  std::uint8_t was_told = 0, pulse = 0, standing = 0, is_leaving = 0, has_finished = 0;
+  std::uint8_t was_told = 0, pulse = 0, standing = 0, is_leaving = 0, end = 0;
   std::uint8_t was_admitted = 0;
 };
 static_assert(sizeof(Page) == 4096);
@@ -116,8 +117,9 @@ void RankRecord::write(const Contents& contents) {
 
 void RankRecord::note_admission() { write_byte(offsetof(Page, was_admitted), 1); }
 bool RankRecord::was_admitted() const { return read_byte(offsetof(Page, was_admitted)) != 0; }
-void RankRecord::note_finish() { write_byte(offsetof(Page, has_finished), 1); }
-bool RankRecord::has_finished() const { return read_byte(offsetof(Page, has_finished)) != 0; }
+void RankRecord::note_end(bool is_suspended) { write_byte(offsetof(Page, end), is_suspended ? kSuspended : kEnded); }
+bool RankRecord::has_ended() const { return read_byte(offsetof(Page, end)) != 0; }
+bool RankRecord::is_suspended() const { return read_byte(offsetof(Page, end)) == kSuspended; }
 void RankRecord::note_leaving() { write_byte(offsetof(Page, is_leaving), 1); }
 bool RankRecord::is_leaving() const { return read_byte(offsetof(Page, is_leaving)) != 0; }
 void RankRecord::note_told(bool was_told) { write_byte(offsetof(Page, was_told), was_told); }

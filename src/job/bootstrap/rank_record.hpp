@@ -41,9 +41,10 @@ class RankRecord {
   /// Notes that the bootstrap server has admitted this rank, which may be long before its job starts.
   void note_admission();
   bool was_admitted() const;
-  /// Notes that the rank's job has finished, so that no restart could repeat what the process does from here on.
-  void note_finish();
-  bool has_finished() const;
+  /// Notes that the rank's job is over, so that no restart could join it. It `is_suspended` as in `membership::Ending`.
+  void note_end(bool is_suspended = false);
+  bool has_ended() const;
+  bool is_suspended() const;
   /// Notes that the rank is leaving its job without having heard of a failure, so that others may fail because of it.
   void note_leaving();
   bool is_leaving() const;

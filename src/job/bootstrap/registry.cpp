@@ -72,6 +72,7 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request,
   }
   if (request.job != job_ || (announced_ && request.epoch < announced_->epoch)) return replies;
   announced_ = {request.epoch, request.members, job_};
+  ending_ = request.ending;
   for (const auto& [rank, asker] : std::exchange(inquirers_, {})) {
     const bool still_asks = now - asker.asked_at <= 2 * kRepeatPeriod && request.epoch >= asker.first_view;
     if (still_asks && (asker.job == 0 || asker.job == job_)) replies.push_back({asker.address, referral()});
@@ -109,7 +110,7 @@ std::vector<Registry::Reply> Registry::take_inquiry(const Request& request, Time
 
 Answer Registry::referral() const {
   if (!announced_) return some_founders();
-  if (finished()) return Refusal{Errc::written_off, "it has finished"};
+  if (finished()) return Refusal{Errc::written_off, "it has finished", ending_};
   return *announced_;
 }
 

@@ -100,6 +100,7 @@ class Registry {
   std::set<Rank> failed_;       ///< The ranks that only another launcher can still restart.
   /// The members that a job which survives failures last announced here, for replacements to turn to.
   std::optional<Rejoined> announced_;
+  membership::Ending ending_{};  ///< That of the announcement.
   /// For each rank, the latest inquiry that had no answer. It gets one with the next announcement.
   std::map<Rank, Inquirer> inquirers_;
 };

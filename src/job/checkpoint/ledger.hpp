@@ -8,6 +8,7 @@
 // The ledger is also the job's way to all checkpoints of a process, when ranks leave on notice.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -88,6 +89,9 @@ class Ledger {
     std::uint32_t berth = 0;        ///< As in `membership::Team`.
     bool may_be_successor = false;  ///< Whether a team that is gone may have had that berth.
     std::uint32_t count = 0;        ///< As in `Folder::Teams`, or 0 in a job without teams.
+    bool redo_lost_work = false;    ///< As `JoinOptions::teams_redo_lost_work`.
+    /// One more than the highest berth in whose folder a restore has seen a version. Each restore may raise it.
+    std::atomic<std::uint32_t> stored = 0;
     Lenders* lenders = nullptr;
     std::shared_mutex lending;  ///< A writer's thread holds it while it uses `lenders`, since it may outlast the job.
   } team;

@@ -22,15 +22,16 @@ std::optional<Change> choose(const Tally& tally, const Situation& situation) {
   const View& view = situation.view;
   if (tally.latest_proposal() != nullptr) return tally.proposal;
   if (!situation.suspects_may_go) return std::nullopt;
-  const Change finish{.phase = Phase::finished};
+  const auto end_as = [](Ending ending) { return Change{.phase = Phase::finished, .ending = ending}; };
   const bool all_leave = situation.leaving.includes(situation.present);
-  if (all_leave && situation.present.size() == view.members.size() && view.allows(finish)) return finish;
+  if (all_leave && situation.present.size() == view.members.size() && view.phase != Phase::finished)
+    return end_as(situation.unsaved.empty() ? Ending::suspended : Ending::unsaved);
   const SlotSet staying = all_leave ? situation.present : situation.present - situation.leaving;
   if (staying.size() < view.members.size() || !situation.struck.empty() ||
       (view.phase == Phase::running && situation.revoked))
     return Change{.phase = Phase::halted, .lost = members_but(view, staying), .teams = situation.struck};
   const bool all_wait = tally.waiting.includes(situation.present);
-  if (all_wait && view.phase == Phase::running) return finish;
+  if (all_wait && view.phase == Phase::running) return end_as(tally.lacks_team ? Ending::lacks_team : Ending::finished);
   if (view.is_elastic()) {
     const std::optional<Change> admission = choose_admission(tally, situation);
     return admission && needs_roll_call(view, *admission) && !situation.has_called_roll ? std::nullopt : admission;
@@ -64,6 +65,7 @@ void Tally::merge(const Tally& other) {
   waiting |= other.waiting;
   may_shrink |= other.may_shrink;
   wants_replacements = wants_replacements || other.wants_replacements;
+  lacks_team = lacks_team || other.lacks_team;
   checkpoints.intersect(other.checkpoints);
   for (const auto& [team, demand] : other.demands) add_demand(team, demand);
 }

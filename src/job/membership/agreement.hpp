@@ -54,6 +54,7 @@ struct Situation {
   /// The spares that were waiting just before this view. They are worth a short wait, while they learn of it.
   SlotSet expected_spares{};
   bool has_called_roll = false;  ///< Whether the `candidates` have only just been asked.
+  SlotSet unsaved{};             ///< As in `News`.
 };
 
 /// What the members of a halted team, in an elastic job, ask of its next epoch.
@@ -84,6 +85,7 @@ struct Tally {
   SlotSet waiting;     ///< The members that wish to finish, in a running view, or to go on, in a halted one.
   SlotSet may_shrink;  ///< The members in `waiting` that would go on with slots left vacant.
   bool wants_replacements = false;
+  bool lacks_team = false;           ///< Whether a member that wishes to finish requires a berth that has no team.
   SavedNames checkpoints{};          ///< The names that every member in `waiting` has given `Membership::set_wish`.
   std::map<Slot, Demand> demands{};  ///< For each team with members in `waiting`, by the lowest of its slots.
 };

@@ -90,9 +90,10 @@ void Membership::strike(const SlotSet& members) {
   if (!news_.struck.empty()) news_.revoked = true;
 }
 
-void Membership::dismiss(const SlotSet& members, std::uint32_t epoch) {
+void Membership::dismiss(const SlotSet& members, std::uint32_t epoch, bool are_unsaved) {
   if (standing_ != Standing::member || finished() || epoch != epoch_) return;
   news_.leaving |= members & team_;
+  if (are_unsaved) news_.unsaved |= members & team_;
   revoke();
 }
 
@@ -270,6 +271,7 @@ void Membership::enter(View view, Change change) {
     // A change for one team may have overtaken the news of another.
     const SlotSet undecided = members_ - members_gone_on(*view_, last_change_);
     news_.leaving = before.leaving & undecided;
+    news_.unsaved = before.unsaved & undecided;
     news_.noticed = before.noticed & undecided;
     news_.asked = before.asked;
     news_.answered = before.answered;
@@ -344,6 +346,7 @@ void Membership::take_from_member(const Report& report) {
   if (report.news.revoked) note_failure(report.failed);
   strike(report.news.struck);
   news_.leaving |= report.news.leaving & members_;
+  news_.unsaved |= report.news.unsaved & members_;
   news_.spares |= report.news.spares - members_;
   news_.noticed |= report.news.noticed & members_;
   news_.asked = std::max(news_.asked, report.news.asked);
@@ -403,12 +406,14 @@ void Membership::look_for_predecessor(const Member& candidate) {
 
 // Those who have heard of the end may exit at once, so it must get round one that exited while passing it on.
 void Membership::follow_last_words(const Member& contact, std::uint64_t last_words) {
-  const Change finish{.phase = Phase::finished};
   if (finished()) {
-    if (last_words == Minority::last_words(contact, view_.get(), finish)) return;
+    if (last_words == Minority::last_words(contact, view_.get(), last_change_)) return;
     for (const Member* other : others_on_machine_of(contact)) questioned_.insert(*other);
-  } else if (view_->allows(finish) && Minority::says_entered(contact, last_words, *view_, finish)) {
-    apply(finish);
+    return;
+  }
+  for (std::uint8_t ending = 0; is_valid(Ending{ending}); ++ending) {
+    const Change end{.phase = Phase::finished, .ending = Ending{ending}};
+    if (Minority::says_entered(contact, last_words, *view_, end)) return apply(end);
   }
 }
 
@@ -583,13 +588,15 @@ void Membership::decide() {
   const bool is_elastic = view_->is_elastic();
   tally_.vote(self_.slot, wish_, is_halted_ ? Phase::halted : Phase::running,
               is_elastic ? SavedNames{} : demand_.checkpoints);
+  if (wish_ == Wish::finish && required_berths_)
+    tally_.lacks_team |= view_->roster.first_empty_berth() < std::max(*required_berths_, view_->roster.berths_made);
   if (is_elastic && is_halted_ && is_ready(wish_)) tally_.add_demand(team_.bounds.front(), demand_);
   if (voting_.parent != nullptr) return;
   const bool may_go =
       present_.includes(silent_) || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
   const Situation situation{
-      *view_,        present_,     minority_,         news_.revoked,         may_go, ready_candidates(), store_,
-      news_.leaving, news_.struck, expected_spares(), now_ < roll_call_ends_};
+      *view_,        present_,     minority_,         news_.revoked,          may_go,       ready_candidates(), store_,
+      news_.leaving, news_.struck, expected_spares(), now_ < roll_call_ends_, news_.unsaved};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
   if (!change && tally_.hopeless(situation)) strand(present_);
   change ? apply(std::move(*change)) : call_roll(situation);

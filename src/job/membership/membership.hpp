@@ -68,13 +68,17 @@ class Membership {
   /// any.
   void revoke(Slot failed = kNoSlot);
   /// Revokes, and has these members of the team removed. It is ignored unless the present view is of this epoch.
-  void dismiss(const SlotSet& members, std::uint32_t epoch);
+  /// They `are_unsaved` as in `News::unsaved`.
+  void dismiss(const SlotSet& members, std::uint32_t epoch, bool are_unsaved = false);
   /// Tells the team that this member has had notice. It is ignored unless the team has halted in this epoch.
   void announce_notice(std::uint32_t epoch);
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
   /// `checkpoints` is its `checkpoint::Ledger::saved`, which the next epoch's view passes on to replacements.
   /// A team of an elastic job grows up to `size`.
   void set_wish(Wish wish, std::uint32_t epoch, const SavedNames& checkpoints = {}, std::uint32_t size = 0);
+  /// The job then ends as `lacks_team` unless each berth below `count`, and each that it has made, has a team. Call it
+  /// before the wish to finish.
+  void require_berths(std::uint32_t count) { required_berths_ = count; }
   /// Asks the members whether any of their programs waits in the library. Returns the `News::answered` that says yes.
   std::uint32_t ask_who_waits() { return news_.asked = news_.answered + 1; }
   /// The number of such a question that this member is to answer if its program waits, or 0.
@@ -223,6 +227,7 @@ class Membership {
   Change last_change_;
   Wish wish_ = Wish::none;
   Demand demand_;  ///< As given with `wish_`.
+  std::optional<std::uint32_t> required_berths_;
   // This process's team in the present view, which is the whole job unless that has teams.
   SlotSet team_;
   std::uint32_t epoch_ = 0;

@@ -13,7 +13,8 @@ namespace {
 constexpr int kHalf = 32;
 
 std::uint32_t hash_of(const Change& change) {
-  std::uint64_t hash = mix(static_cast<std::uint64_t>(change.phase) + 1) + (change.checkpoints.is_known ? 1 : 0);
+  std::uint64_t hash = mix(static_cast<std::uint64_t>(change.phase) + 1) + (change.checkpoints.is_known ? 1 : 0) +
+                       2 * static_cast<std::uint64_t>(change.ending);
   for (const std::uint64_t name : change.checkpoints.hashes) hash = mix(hash + name);
   for (const Slot bound : change.teams.bounds) hash = mix(hash + bound);
   return static_cast<std::uint32_t>(mix(mix(hash + change.lost.name()) + change.admitted.name()));

@@ -138,8 +138,8 @@ struct Stream {
     sound = sound && names.is_valid();
   }
   void transfer(Change& change) {
-    (*this)(change.phase, change.lost, change.admitted, change.checkpoints, change.teams);
-    sound = sound && change.phase <= Phase::finished;
+    (*this)(change.phase, change.lost, change.admitted, change.checkpoints, change.teams, change.ending);
+    sound = sound && change.phase <= Phase::finished && is_valid(change.ending);
   }
   void transfer(Report& report) {
     News& news = report.news;
@@ -148,22 +148,23 @@ struct Stream {
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
-            news.struck, news.spares, news.noticed, news.asked, news.answered, news.roll_call, tally.demands);
+            news.struck, news.spares, news.noticed, news.asked, news.answered, news.roll_call, tally.demands,
+            news.unsaved, tally.lacks_team);
     sound = sound && report.lack <= Lack::view;
     report.last_words.resize(count(report.last_words.size()));
     for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
     (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints,
-            view.roster);
+            view.roster, view.ending);
     transfer_table(view.former, [this](std::vector<Member>& former) {
       former.resize(count(former.size()));
       for (Member& member : former) transfer(member);
     });
     if (!kReads || !has_all_tables) return;
     // The name of its members may be that of a list in another order.
-    sound = sound && view.phase <= Phase::finished && !view.members.empty() && are_in_order(view.members) &&
-            view.former.size() <= most_replaced(slots) + view.vacant.size() &&
+    sound = sound && view.phase <= Phase::finished && is_valid(view.ending) && !view.members.empty() &&
+            are_in_order(view.members) && view.former.size() <= most_replaced(slots) + view.vacant.size() &&
             std::ranges::none_of(view.vacant, [&](Slot slot) { return view.find(slot) != nullptr; }) &&
             view.roster.is_valid(view.slots());
   }
@@ -194,6 +195,7 @@ std::uint64_t News::digest(const SlotSet& exits, const SlotSet& silences) const 
     digest = mix(digest + 1);
     for (const Slot bound : set->bounds) digest = mix(digest + bound);
   }
+  for (const Slot bound : unsaved.bounds) digest = mix(digest + bound);
   if (asked != 0) digest = mix(digest + (std::uint64_t{asked} << 32 | answered));
   if (roll_call != 0) digest = mix(digest + roll_call);
   return digest | 1;

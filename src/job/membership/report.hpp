@@ -24,6 +24,7 @@ struct News {
   SlotSet stranded;
   Suspicions suspicions;
   SlotSet leaving{};  ///< The members that are to be removed though they have not failed.
+  SlotSet unsaved{};  ///< Those of them that take along the last copies of a checkpoint that has no folder.
   SlotSet struck{};   ///< In a job with teams, the first member of each running team whose epoch is over.
   SlotSet spares{};   ///< The spares that have been ready during this view. Some may have gone since.
   SlotSet noticed{};  ///< The members that have had notice, and are waiting for their team's next epoch.

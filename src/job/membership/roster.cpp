@@ -107,10 +107,19 @@ void Roster::halt(const SlotSet& lost, const SlotSet& struck, TableStore* store)
   seats = Table(std::move(next_seats)).kept_in(store);
 }
 
-std::uint32_t Roster::take_berth(Slot first, bool is_successor) {
+SlotSet Roster::vacant_berths() const {
   std::vector<std::uint32_t> taken(teams.size());
   std::ranges::transform(teams, taken.begin(), &Team::berth);
-  const SlotSet vacant = SlotSet{{0, berths_made}} - SlotSet::of_all(std::move(taken));
+  return SlotSet{{0, berths_made}} - SlotSet::of_all(std::move(taken));
+}
+
+std::uint32_t Roster::first_empty_berth() const {
+  const SlotSet vacant = vacant_berths();
+  return vacant.empty() ? berths_made : vacant.bounds.front();
+}
+
+std::uint32_t Roster::take_berth(Slot first, bool is_successor) {
+  const SlotSet vacant = vacant_berths();
   if (!is_successor || vacant.empty()) return berths_made++;
   return vacant.contains(first / team_size) ? first / team_size : vacant.bounds.front();
 }

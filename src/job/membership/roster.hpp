@@ -59,6 +59,8 @@ struct Roster {
   SlotSet slots_of(const Team& team) const;
   /// The first member of each running team that has one of these members.
   SlotSet running_teams_of(const SlotSet& members) const;
+  /// The lowest berth that no team has. It is `berths_made` unless a team is gone and has no successor.
+  std::uint32_t first_empty_berth() const;
   /// The places that the team has gone on without, in ascending order.
   std::vector<std::uint32_t> dropped_places(const Team& team) const;
 
@@ -69,6 +71,8 @@ struct Roster {
   /// that its slot had, else the first vacant one, else a new one. Seats that stay vacant are dropped.
   /// A new team `is_successor` if the job has had and lost one of its slots.
   void resume(Slot member, std::vector<Slot> newcomers, bool is_successor, TableStore* store);
+  /// The berths of the teams that are gone and have no successor.
+  SlotSet vacant_berths() const;
   /// A successor gets the berth of a team that is gone, if there is one, and preferably that of its own first slot.
   std::uint32_t take_berth(Slot first, bool is_successor);
 

@@ -104,7 +104,7 @@ bool View::allows(const Change& change) const {
            std::ranges::adjacent_find(change.lost, std::greater_equal()) == change.lost.end() &&
            std::ranges::all_of(change.lost, [this](Slot slot) { return find(slot) != nullptr; });
   }
-  if (change.phase == Phase::finished) return change == Change{.phase = Phase::finished};
+  if (change.phase == Phase::finished) return change == Change{.phase = Phase::finished, .ending = change.ending};
   if (is_elastic()) return change.lost.empty() && allows_admission(*this, change);
   return phase == Phase::halted && change.lost.empty() &&
          std::ranges::includes(vacant, change.admitted, {}, {}, &Member::slot);
@@ -113,6 +113,7 @@ bool View::allows(const Change& change) const {
 void View::apply(const Change& change, TableStore* store) {
   ++number;
   phase = change.phase;
+  ending = change.ending;
   if (!change.lost.empty()) lose(*this, change.lost, store);
   if (phase == Phase::running) {
     ++epoch;

@@ -13,6 +13,7 @@
 #include <optional>
 #include <vector>
 
+#include "job/membership/ending.hpp"
 #include "job/membership/roster.hpp"
 #include "job/membership/saved_names.hpp"
 #include "job/membership/slot_set.hpp"
@@ -54,6 +55,7 @@ struct Change {
   /// In an elastic job, a member of each team that halts though it loses nobody, or of the one that runs again. A
   /// change to `running` that names none begins a new team.
   SlotSet teams{};
+  Ending ending = Ending::finished;  ///< It counts only in a change to `finished`.
 
   bool operator==(const Change&) const = default;
 };
@@ -115,6 +117,7 @@ struct View {
   SavedNames checkpoints{};  ///< The names that were saved as the epoch began.
 
   Roster roster{};
+  Ending ending = Ending::finished;  ///< It counts only once the phase is `finished`.
 
   bool operator==(const View&) const = default;
 };

@@ -209,7 +209,8 @@ void ContactPoints::inquire(const Address& at) {
 // Members from all round the ring, so that some outlive the loss of a machine.
 Request ContactPoints::announcement() const {
   const membership::View& view = *membership_.view();
-  Request request{.kind = Request::Kind::announce, .epoch = view.number, .job = view.job, .name = name_};
+  Request request{
+      .kind = Request::Kind::announce, .epoch = view.number, .job = view.job, .name = name_, .ending = view.ending};
   const std::size_t size = view.members.size(), own = view.position_of(membership_.self().slot);
   const std::size_t count = view.phase == membership::Phase::finished ? 0 : std::min(kMembersAnnounced, size);
   for (std::size_t i = 0; i < count; ++i) {

@@ -7,13 +7,14 @@
 #include <map>
 
 #include "base/fork.hpp"
+#include "sennit/job.hpp"
 
 namespace sennit::recovery {
 namespace {
 
 constexpr int kStatusBits = 0xff;  // The parent gets no others.
 
-constinit std::atomic<pid_t> failed_process = 0;
+constinit std::atomic<pid_t> failed_process = 0, suspended_process = 0;
 
 /// Guarded by `ForksHeldOff`. It is never destroyed, since a static job adds to it during the exit.
 std::multimap<pid_t, std::function<void()>>& unfinished() {
@@ -22,10 +23,15 @@ std::multimap<pid_t, std::function<void()>>& unfinished() {
 }
 
 void judge_exit(int status, void* /*unused*/) {
-  if ((status & kStatusBits) != 0) return;
-  finish_earlier_jobs();
+  status &= kStatusBits;
+  if (status == EXIT_SUCCESS) finish_earlier_jobs();
+  if (status != EXIT_SUCCESS && status != kExitRunAgain) return;
   // glibc goes on with the handlers that are left, and ends with the later status.
-  if (failed_process == getpid()) std::exit(EXIT_FAILURE);
+  if (const int due = exit_status(); due != EXIT_SUCCESS && due != status) std::exit(due);
+}
+
+void judge_exit_by(std::atomic<pid_t>& mark) {
+  if (mark.exchange(getpid()) != getpid()) (void)on_exit(judge_exit, nullptr);
 }
 
 }  // namespace
@@ -39,8 +45,12 @@ void finish_earlier_jobs() {
   while (const auto entry = (ForksHeldOff(), unfinished().extract(getpid()))) entry.mapped()();
 }
 
-void deny_success_at_exit() {
-  if (failed_process.exchange(getpid()) != getpid()) (void)on_exit(judge_exit, nullptr);
+void run_again_after_exit() { judge_exit_by(suspended_process); }
+void deny_success_at_exit() { judge_exit_by(failed_process); }
+
+int exit_status() noexcept {
+  if (failed_process == getpid()) return EXIT_FAILURE;
+  return suspended_process == getpid() ? kExitRunAgain : EXIT_SUCCESS;
 }
 
 }  // namespace sennit::recovery

@@ -10,7 +10,11 @@ namespace sennit::recovery {
 void finish_at_exit(std::function<void()> finish);
 /// Makes those calls now.
 void finish_earlier_jobs();
-/// Turns an exit with status 0 into one with status 1.
+/// Turns an exit with status 0 into one with `kExitRunAgain`.
+void run_again_after_exit();
+/// Turns an exit with either status into one with status 1.
 void deny_success_at_exit();
+/// What those two have made of the status 0.
+int exit_status() noexcept;
 
 }  // namespace sennit::recovery

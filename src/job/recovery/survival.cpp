@@ -9,6 +9,8 @@
 #include "fabric/objects/queue_state.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
+#include "job/recovery/exit_status.hpp"
+#include "job/recovery/job_end.hpp"
 #include "job/recovery/leaving.hpp"
 #include "job/recovery/notice.hpp"
 
@@ -18,6 +20,7 @@ using namespace bootstrap;
 
 namespace {
 
+using membership::Ending;
 using membership::Membership;
 using membership::View;
 using membership::Wish;
@@ -218,16 +221,22 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
 }
 
 void Survival::throw_unless_needed() {
-  const auto [is_spare, has_ended] = monitor_.ask([this](const Membership& membership) {
+  auto [is_spare, ending] = monitor_.ask([this](const Membership& membership) {
     const View* view = membership.view().get();
-    return std::pair(membership.standing() != Standing::member &&
-                         (view != nullptr ? view->is_elastic() : job_.launch.shape.first_size != 0),
-                     view != nullptr && view->phase == membership::Phase::finished);
+    return std::pair(
+        membership.standing() != Standing::member &&
+            (view != nullptr ? view->is_elastic() : job_.launch.shape.first_size != 0),
+        view != nullptr && view->phase == membership::Phase::finished ? std::optional(view->ending) : std::nullopt);
   });
   const std::optional<Refusal> refusal = monitor_.refusal();
   if (refusal && refusal->code == Errc::invalid_argument)
     throw Error(refusal->code, "cannot join the job: " + refusal->text);
-  if (is_spare && (has_ended || refusal)) throw NotNeeded();
+  if (!ending && refusal) ending = refusal->ending;
+  if (ending && is_restart_) job_.record.note_end();
+  if (ending && is_spare) {
+    if (const std::optional<Error> loss = note_job_end(job_.record, *ending)) throw Error(*loss);
+    throw NotNeeded();
+  }
   if (is_spare && notice() != Notice::none && disk_.hand_on({}, {}, false, kOnWaitPeriod)) leave_as_spare();
 }
 
@@ -317,6 +326,7 @@ void Survival::give_up_dead_job() {
   if (job_.launch.follows_other_jobs && is_first_start) throw StartOver();
   const auto has_missed_end = [](const Membership& each) { return !each.view() || !each.has_seen_job_fail(); };
   if (job_.rank >= job_.launch.founders() && !is_restart_ && monitor_.ask(has_missed_end)) leave_untold();
+  if (is_restart_) job_.record.note_end();  // A further restart would seek the same members.
   // The others can finish without a rank that has died inside `finish`.
   throw Error(
       Errc::written_off,
@@ -528,7 +538,7 @@ void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
     job_.world->abort();  // The others would wait in the barrier.
     throw;
   }
-  monitor_.with_membership([&](Membership& membership) { membership.dismiss(leavers, epoch_); });
+  monitor_.with_membership([&](Membership& membership) { membership.dismiss(leavers, epoch_, takes_last_copies_); });
   revoke();
 }
 
@@ -541,13 +551,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
     reminder_.emplace();
   }
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
-    // A team may leave with its state while others go on.
-    if (has_left_ && takes_last_copies_ && (!view_->has_teams() || has_finished())) {
-      throw Error(Errc::data_lost,
-                  "all ranks have left on notice, and what they had saved is lost with them: give each checkpoint a "
-                  "folder, from which a later job can go on");
-    }
-    if (has_left_) return disk_.check(epoch_), Recovery{.has_left = true};
+    if (has_left_) return conclude_leaving(), Recovery{.has_left = true};
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = next->ranks_lost_since(*view_, slot_), .replacements = next->ranks_admitted(slot_)};
     enter_epoch(next);
@@ -563,6 +567,24 @@ Recovery Survival::recover(const RecoveryOptions& options) {
               "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
               "side of a partition is the smaller");
 }
+
+void Survival::conclude_leaving() {
+  std::optional<Error> loss;
+  if (has_finished()) {
+    loss = note_end();
+  } else if (!view_->has_teams() && job_.leaving.size() == job_.size) {  // It was written off while all were leaving.
+    loss = note_job_end(job_.record, takes_last_copies_ ? Ending::unsaved : Ending::suspended);
+  } else if (takes_last_copies_ && !job_.ledger->team.redo_lost_work) {
+    deny_success_at_exit();
+    loss.emplace(Errc::data_lost,
+                 "this team has left on notice, and what it had saved is lost with it: give each checkpoint a folder, "
+                 "or if the other teams do its work, join with `teams_redo_lost_work`");
+  }
+  if (loss) throw Error(*loss);
+  disk_.check(epoch_);
+}
+
+std::optional<Error> Survival::note_end() { return note_job_end(job_.record, monitor_.ask(&Membership::view)->ending); }
 
 // One line for the job, and at `info` one for each rank.
 void Survival::log_recovery() {
@@ -655,11 +677,18 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
   return true;
 }
 
+void Survival::wish_to_finish() {
+  monitor_.with_membership([this](Membership& membership) {
+    if (teams_ && !job_.ledger->team.redo_lost_work) membership.require_berths(job_.ledger->team.stored);
+    membership.set_wish(Wish::finish, epoch_);
+  });
+}
+
 void Survival::finish(const std::function<void()>& on_wait) {
   if (has_left_) return;
   // The process may exit on return, and a rank that has not waited for its requests may still need our last messages.
   if (job_.collectives && job_.collectives->idle()) job_.collectives->flush(on_wait);
-  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, epoch_); });
+  wish_to_finish();
   bool finished = false;
   const auto decided = [&](const Membership& membership) {
     finished = membership.finished();
@@ -669,6 +698,7 @@ void Survival::finish(const std::function<void()>& on_wait) {
   if (finished) {
     // A neighbour that is away for a few seconds has nobody else to ask, once we have exited.
     wait([this](const Membership&) { return monitor_.neighbours_know(); }, kNever, on_wait);
+    if (const std::optional<Error> loss = note_end()) throw Error(*loss);
     return;
   }
   throw_unless_member();
@@ -699,7 +729,7 @@ bool Survival::leave() noexcept try {
   const Time asks_at = deadline_after(now(), job_.fabric.settings().peer_timeout / 2);
   job_.endpoint.close();
   job_.collectives->close();
-  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, epoch_); });
+  wish_to_finish();
   const auto is_decided = [this](const Membership& membership) { return is_end_decided(membership); };
   if (monitor_.wait_until(is_decided, asks_at)) return true;
   const std::uint32_t question = monitor_.with_membership([](Membership& each) { return each.ask_who_waits(); });

@@ -49,6 +49,8 @@ class Survival {
   void abandon() noexcept;
   bool has_left_on_notice() const { return has_left_; }
   bool has_finished() { return monitor_.wait_until(&membership::Membership::finished, now()); }
+  /// As `note_job_end`, once the job `has_finished`.
+  [[nodiscard]] std::optional<Error> note_end();
   std::uint32_t epoch() const { return epoch_; }
   int team() const { return view_->has_teams() ? static_cast<int>(view_->roster.team_of(slot_)->number) : 0; }
   /// Null unless the job has teams.
@@ -91,6 +93,9 @@ class Survival {
   /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
   /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
+  /// For a rank that has left on notice: sets its exit status, and throws if its leaving has lost anything.
+  void conclude_leaving();
+  void wish_to_finish();
   /// What runs a collective of `Job::world`.
   std::function<void(const Collective&)> in_world(const OnWait& on_wait) const;
   /// The members of this rank's team that have these slots, in the order of their ranks.

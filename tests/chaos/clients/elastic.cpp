@@ -38,9 +38,9 @@ bool work(sennit::Job& job, sennit::Checkpoint& checkpoint, int team_size) {
 /// Returns the last event of the log.
 const char* live(char** argv) {
   const int team_size = std::stoi(argv[3]);
-  sennit::Job job = sennit::Job::join({.survive = true, .team_size = team_size});
+  sennit::Job job = sennit::Job::join({.survive = true, .team_size = team_size, .teams_redo_lost_work = true});
   note("joined", "'team':%d", job.team());
-  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1])});
+  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1]), .may_grow = true, .may_shrink = true});
   std::optional<Farm> farm;
   if (team_size) farm.emplace(job);
   for (std::string change = "null";;) {

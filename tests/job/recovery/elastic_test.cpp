@@ -133,7 +133,7 @@ TEST(Elastic, RanksThatAllGetNoticeWhileTheyWaitForReplacementsLeave) {
       echo "steps: $(sed -n 's/.*\(left at\|from disk at\) step //p' $dir/log | uniq -c | xargs)")sh",
                                                    options));
     expect_no_trouble(result);
-    EXPECT_THAT(result.output, HasSubstr("left with 0"));
+    EXPECT_THAT(result.output, HasSubstr("left with 75"));
     EXPECT_THAT(result.output, HasSubstr("steps: 8 "));
   }
 }
@@ -198,8 +198,8 @@ TEST(Elastic, AJobIsOverWhenAllHaveNoticeAndSoAreItsSpares) {
       kill -TERM ${{launcher[0]}}; await 'left at step' 3; stop)",
                                                    options));
     expect_no_trouble(result);
-    EXPECT_EQ(occurrences(result, "finished"), 0) << result;
-    EXPECT_THAT(result.output, HasSubstr("machine 0 ended with 0"));
+    EXPECT_EQ(occurrences(result, ": finished"), 0) << result;
+    EXPECT_THAT(result.output, HasSubstr("machine 0 ended with 75"));
   }
 }
 
@@ -224,7 +224,7 @@ TEST(Elastic, AFailureStopsOnlyItsOwnTeamAndTheOthersGetEvents) {
 
 TEST(Elastic, ATeamThatHasLeftIsGoneAndSparesBeginANewOne) {
   const ShellResult result = elastic(R"(
-    export NODES=3 TEAM_SIZE=2
+    export NODES=3 TEAM_SIZE=2 REDO=1
     for i in 0 1; do machine $i -n 6 --start-with 4 --notice TERM; done; await 'epoch 0 part' 4
     kill -TERM ${launcher[0]}; await 'event: team 0 epoch 0 running false size 0' 2
     JOIN=1 machine 2 -n 6 --start-with 4; await 'team 2 .* epoch 0 part' 2; await 'event: team 2 epoch 0 running true' 2

@@ -11,7 +11,7 @@
 #include "base/log.hpp"
 #include "command.hpp"
 #include "job/bootstrap/mailbox.hpp"
-#include "sennit/status.hpp"
+#include "sennit/job.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -89,7 +89,9 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
       interrupt(signal->si_signo);
     }
   }
-  return status_;
+  if (status_ != 0 || !must_run_again_) return status_;
+  say(fmt::format("the job is saved but unfinished: run it again (status {})", kExitRunAgain));
+  return kExitRunAgain;
 }
 
 // Of several pending SIGCHLDs the kernel keeps the first, whereas `waitpid` goes by the order of the children's starts.
@@ -135,12 +137,15 @@ void Supervisor::linger(Duration time) {
 }
 
 bool Supervisor::restart_or_end(Running running, int wait_status) {
+  // A script around the program, or an `_exit`, may have hidden the status that the library gave it.
+  if (wait_status == W_EXITCODE(kExitRunAgain, 0) || (wait_status == 0 && running.record().is_suspended()))
+    return note_unfinished(running), false;
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return false;
   is_elastic_ |= running.record().standing() != bootstrap::RankRecord::Standing::unknown;
-  const bool may_go_on = status_ == 0 || policy_.keep_going || is_elastic_;
+  const bool may_go_on = (status_ == 0 && !must_run_again_) || policy_.keep_going || is_elastic_;
   const bool restart =
-      may_go_on && !has_notice_ && !running.record().has_finished() && running.restarts++ < policy_.restarts;
+      may_go_on && !has_notice_ && !running.record().has_ended() && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
   if (restart || status_ == 0 || running.may_be_cause || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
@@ -150,9 +155,21 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
   return false;
 }
 
+// A program may also choose that status itself, while its job runs. The others may then wait for it in vain.
+void Supervisor::note_unfinished(const Running& ended) {
+  must_run_again_ = true;
+  if (ended.record().has_ended()) return;
+  saw_failure_ = true;
+  begin_grace();
+}
+
+void Supervisor::begin_grace() {
+  if (deadline_ == kNever && !policy_.keep_going && !has_notice_) deadline_ = halted_since_ = now();
+}
+
 // A rank tells its peers that it leaves, and then waits for them. So those that fail because of it can exit before it.
 void Supervisor::note_failure(const Running& failed, int wait_status) {
-  if (status_ == 0 && !policy_.keep_going && !has_notice_) deadline_ = halted_since_ = now();
+  begin_grace();
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
   // An error makes a program exit or abort. Any other signal has a cause of its own.
   const bool ended_itself = WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGABRT;
@@ -163,7 +180,7 @@ void Supervisor::note_failure(const Running& failed, int wait_status) {
 
 bool Supervisor::Running::has_lost_pulse() {
   const std::uint8_t before = std::exchange(pulse, record().pulse());
-  looks_at_same_pulse = pulse == before && pulse != 0 && !record().has_finished() ? looks_at_same_pulse + 1 : 0;
+  looks_at_same_pulse = pulse == before && pulse != 0 && !record().has_ended() ? looks_at_same_pulse + 1 : 0;
   return looks_at_same_pulse * kBetweenLooksAtJob > bootstrap::kRepeatPeriod + bootstrap::kPeerTimeout;
 }
 
@@ -185,6 +202,7 @@ void Supervisor::check_grace() {
   if (goes_on()) halted_since_ = time;
   if (time - halted_since_ <= timeout_from_seconds(policy_.grace_seconds)) return;
   say(fmt::format("ending the {} ranks that still run", running_.size()));
+  if (status_ == 0) status_ = kSignalStatusBase + SIGTERM;
   stop(SIGTERM);
 }
 

@@ -37,8 +37,8 @@ class Supervisor {
 
   /// `record` is the location of the rank's `RankRecord`.
   void start(int rank, ProcessSpec spec, std::string record);
-  /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when processes have exited, and
-  /// `on_end` for each rank that is not restarted.
+  /// The exit status for the job: that of the first failure, else `kExitRunAgain` if a rank has ended so, else 0. It
+  /// calls `on_exit` when processes have exited, and `on_end` for each rank that is not restarted.
   int wait(const std::function<void()>& on_exit, const OnEnd& on_end);
   /// Whether a rank has failed, been ended or had notice, also if it was restarted.
   bool saw_failure() const { return saw_failure_; }
@@ -70,6 +70,9 @@ class Supervisor {
   /// Takes the statuses of the children that have exited, beginning with that of `first`.
   void reap(pid_t first, const OnEnd& on_end);
   void end_if_terminal_stops();
+  void note_unfinished(const Running& ended);
+  /// From now on the ranks that still run get only the grace, unless the policy or a notice spares them.
+  void begin_grace();
   void note_failure(const Running& failed, int wait_status);
   /// Whether the job has spares or teams, and is running.
   bool goes_on();
@@ -89,7 +92,8 @@ class Supervisor {
   Time stopped_at_{};
   bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
   bool is_elastic_ = false;  ///< Whether a failed rank's job had spares or teams, and so can do without any one rank.
-  int status_ = 0;
+  bool must_run_again_ = false;
+  int status_ = 0;  ///< That of the first failure.
 };
 
 }  // namespace sennit::tool

@@ -124,15 +124,17 @@ SENNIT_PROGRAM(long_step) {
 }
 
 // Each team saves STEPS steps of 20 ms, and flushes every FLUSH steps to FOLDER if that is set. TEAM is the teams'
-// size. The process crashes at step CRASH_AT, and waits WAIT seconds for replacements.
+// size. The process crashes at step CRASH_AT, and waits WAIT seconds for replacements. REDO=1 says that the teams redo
+// lost work.
 SENNIT_PROGRAM(saving_teams) try {
-  const std::string slot = std::getenv("SENNIT_JOB_RANK");
+  const std::string slot = std::to_string(number_in("SENNIT_JOB_RANK", number_in("RANK", 0)));
   const char* const folder = std::getenv("FOLDER");
   const int steps = number_in("STEPS", 100'000), flush_every = number_in("FLUSH", 1);
   RecoveryOptions recovery;
   if (const int seconds = number_in("WAIT", -1); seconds >= 0)
     recovery.wait_for_replacements = std::chrono::seconds(seconds);
-  JoinOptions joining{.survive = true, .team_size = number_in("TEAM", 0)};
+  JoinOptions joining{
+      .survive = true, .team_size = number_in("TEAM", 0), .teams_redo_lost_work = number_in("REDO", 0) != 0};
   if (number_in("SENNIT_JOB_RESTARTS", 0) != 0) joining.on_wait = tell_first_wait;
   Job job = Job::join(joining);
   tell("pid " + slot + " " + std::to_string(getpid()));
@@ -166,6 +168,7 @@ SENNIT_PROGRAM(saving_teams) try {
       continue;
     }
   } while (!job.recover(recovery).has_left);
+  tell("has left with status " + std::to_string(Job::exit_status()));
   return 0;
 } catch (const Error& error) {
   tell(std::string("error: ") + error.what());

@@ -69,7 +69,7 @@ END
         wait $!
         is $? 1
         has + DataLost; rm gone
-        [[ $1 == teams ]] || has 0 'left at step'
+        has 0 'left at step'
       }
       control trial plain
       trial $1
@@ -143,8 +143,8 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "all_leave_with_unwritten_checkpoint", .seconds = 3, .script = R"sh(
-      must logged job 40 -n 3 -- two_names 012 blocking folder steps
-      must logged job 40 -n 3 -- two_names 012 blocking folder later-steps
+      logged job 40 -n 3 -- two_names 012 blocking folder steps; is $? 75
+      logged job 40 -n 3 -- two_names 012 blocking folder later-steps; is $? 75
       has 3 'mesh 1 has part right'
     )sh"},
 
@@ -232,7 +232,7 @@ static const sennit::test::Scenarios kTable{
       for rank in 0 1; do must within 40 grep -q '^ShdPnd:.0*$' /proc/$(($(ps -o ppid= $(pid_of $rank))))/status; done
       sleep 0.5
       touch go
-      must wait $!
+      wait $!; is $? 75
       has 2 'the worker has lived'
     )sh"},
 
@@ -254,7 +254,7 @@ static const sennit::test::Scenarios kTable{
 
     // Of two teams of one rank, the second crashes once, halfway through its work. The first is still at work, or waits
     // in `finish`.
-    {.name = "job_succeeds_without_crashed_team", .seconds = 10, .open = "the status is 0", .script = R"sh(
+    {.name = "job_succeeds_without_crashed_team", .seconds = 10, .script = R"sh(
       trial() {
         FOLDER=$tmp/saved-$1 TEAM=1 logged job 90 -n 2 --restart 3 -- bash -c "
           export STEPS=\$((SENNIT_JOB_RANK ? 100 : $1))
@@ -403,8 +403,5 @@ END
     )sh"},
 
     {.name = "all_leave_with_state_and_succeed", .cases = {"teams", "input", "beside"}, .script = kAllLeave},
-    {.name = "team_leaves_with_state_and_succeeds",
-     .cases = {"first"},
-     .open = "the team that leaves first gets no error",
-     .script = kAllLeave},
+    {.name = "team_leaves_with_state_and_succeeds", .cases = {"first"}, .script = kAllLeave},
 };
