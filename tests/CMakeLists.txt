@@ -87,6 +87,7 @@ sennit_test_folder(wire)
 
 # The whole library.
 sennit_test_folder(conformance example_provider sennit)
+target_sources(test_conformance PRIVATE lanes/idle_cores.cpp)
 sennit_test_folder(faults sennit)
 sennit_test_folder(lifetimes)
 sennit_test_folder(out_of_memory test_allocator)

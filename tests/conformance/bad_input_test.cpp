@@ -155,6 +155,7 @@ void throw_garbage_at(const Address& address) {
 }
 
 TEST_P(Conformance, MalformedPacketsDisturbNothing) {
+  sends_garbage = true;
   run(2, [](Rank& rank) {
     exchange_a_message(rank);
     throw_garbage_at(rank.peers.address_of(rank.other()).value());

@@ -7,20 +7,14 @@
 namespace sennit::test {
 namespace {
 
-// Loopback's own MTU would put most messages in one packet.
-const std::pair<std::string, std::string> kEthernet{"mtu", "1500"};
-
 const Network kNetworks[] = {
     {.name = "udp", .providers = {"udp"}, .settings = {kEthernet}, .carries_gigabytes = true},
     {.name = "udp_ipv6", .providers = {"udp"}, .settings = {{"interface", "::1"}}, .carries_gigabytes = true},
     {.name = "udp_no_offload", .providers = {"udp"}, .settings = {kEthernet, {"offload", "off"}}},
-    {.name = "udp_encrypted",
-     .providers = {"udp"},
-     .settings = {kEthernet, {"encrypt", "on"}},
-     .carries_gigabytes = true},
+    {.name = "udp_encrypted", .providers = {"udp"}, .settings = {kEthernet, kEncrypted}, .carries_gigabytes = true},
     {.name = "direct_encrypted_loss_5",
      .providers = {"direct", "udp"},
-     .settings = {kEthernet, {"encrypt", "on"}, {"inject_loss", "5"}}},
+     .settings = {kEthernet, kEncrypted, {"inject_loss", "5"}}},
     {.name = "shm", .providers = {"shm"}, .carries_gigabytes = true},
     {.name = "shm_and_udp", .providers = {"shm,udp", "shm,udp", "udp"}, .settings = {kEthernet}},
     {.name = "direct", .providers = {"direct"}, .settings = {kEthernet}, .carries_gigabytes = true},
@@ -32,10 +26,20 @@ const Network kNetworks[] = {
     {.name = "tcp", .providers = {"tcp"}, .carries_gigabytes = true},
     {.name = "tcp_encrypted_loss_5_four_connections",
      .providers = {"tcp"},
-     .settings = {{"encrypt", "on"}, {"inject_loss", "5"}, {"tcp_connections", "4"}}},
+     .settings = {kEncrypted, {"inject_loss", "5"}, {"tcp_connections", "4"}}},
     {.name = "outside_provider", .providers = {"unix"}},
     {.name = "lab_loss_1", .providers = {"shm,udp"}, .settings = {{"interface", "eth0"}}, .lab_loss_percent = 1},
     {.name = "lab_loss_30", .providers = {"shm,udp"}, .settings = {{"interface", "eth0"}}, .lab_loss_percent = 30},
+
+    // The encrypted twins of those above. Shared memory is never encrypted, and the chaos check encrypts in the lab.
+    {.name = "udp_ipv6_encrypted", .providers = {"udp"}, .settings = {{"interface", "::1"}, kEncrypted}},
+    {.name = "udp_no_offload_encrypted", .providers = {"udp"}, .settings = {kEthernet, {"offload", "off"}, kEncrypted}},
+    {.name = "shm_and_udp_encrypted", .providers = {"shm,udp", "shm,udp", "udp"}, .settings = {kEthernet, kEncrypted}},
+    {.name = "direct_encrypted", .providers = {"direct"}, .settings = {kEthernet, kEncrypted}},
+    {.name = "direct_ring_8_loss_5_encrypted",
+     .providers = {"direct"},
+     .settings = {kEthernet, {"direct_ring", "8"}, {"inject_loss", "5"}, kEncrypted}},
+    {.name = "outside_provider_encrypted", .providers = {"unix"}, .settings = {kEncrypted}},
 };
 
 bool has_ipv6_loopback() {
@@ -77,6 +81,10 @@ void Conformance::run(int ranks, const Body& body) {
     Rank rank(team, settings);
     body(rank);
     rank.barrier();
+    // These networks damage nothing. A packet that was sealed wrongly is sent again, so only this count shows it.
+    if (settings.encrypt && !sends_garbage) {
+      EXPECT_EQ(rank.endpoint.statistics().dropped_corrupt, 0U);
+    }
   });
 }
 

@@ -27,6 +27,10 @@ struct Network {
   friend void PrintTo(const Network& network, std::ostream* out) { *out << network.name; }
 };
 
+/// Loopback's own MTU would put most messages in one packet.
+inline const std::pair<std::string, std::string> kEthernet{"mtu", "1500"};
+inline const std::pair<std::string, std::string> kEncrypted{"encrypt", "on"};
+
 /// Adds the provider of examples/provider.
 void add_outside_provider(Fabric& fabric);
 
@@ -77,7 +81,8 @@ class Conformance : public testing::TestWithParam<Network> {
   /// Runs two ranks with a body each.
   void run(const Body& first, const Body& second);
 
-  Settings settings;  ///< A test may change them before `run`.
+  Settings settings;           ///< A test may change them before `run`.
+  bool sends_garbage = false;  ///< Otherwise no encrypted packet may fail its check.
 };
 
 /// Sizes on both sides of every place where a packet, a ring's slot or a protocol is likely to end.

@@ -175,7 +175,10 @@ TEST_P(Lanes, NoBufferIsTouchedAfterItsEndpointIsAborted) {
 INSTANTIATE_TEST_SUITE_P(, Lanes,
                          testing::Values(Case{.name = "Plain"}, Case{.name = "OneThread", .lanes = 1},
                                          Case{.name = "Encrypted", .encrypt = true, .loss = 0.1},
-                                         Case{.name = "Lossy", .loss = 2}, Case{.name = "Jumbo", .mtu = 9000}),
+                                         Case{.name = "Lossy", .loss = 2}, Case{.name = "Jumbo", .mtu = 9000},
+                                         Case{.name = "OneThreadEncrypted", .lanes = 1, .encrypt = true},
+                                         Case{.name = "LossyEncrypted", .encrypt = true, .loss = 2},
+                                         Case{.name = "JumboEncrypted", .encrypt = true, .mtu = 9000}),
                          [](const auto& info) { return info.param.name; });
 
 }  // namespace

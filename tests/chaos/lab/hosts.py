@@ -85,6 +85,7 @@ class Lab:
     """Unless SENNIT_PROVIDERS is set, host 3 uses `direct`, the others `udp`, and a host's processes share memory."""
 
     NEW_SESSIONS = True  # The kernel then gives each program a fair share of a busy machine.
+    is_sealed = False  # Whether it encrypts, whatever the trial and the environment say.
 
     def __init__(self, folder, seed, hosts, profile="wire", loss=0, **settings):
         self.folder, self.hosts, self.random = folder, hosts, random.Random(seed)
@@ -103,6 +104,7 @@ class Lab:
                 SENNIT_INTERFACE="eth0",
             )
             | settings
+            | ({"SENNIT_ENCRYPT": "1"} if self.is_sealed else {})
         )
         self.env = {name: value for name, value in self.env.items() if value is not None}
         self.truth = {"faults": [], "overload": [], "loss": loss, "wall_clock": time.time_ns() - now()}

@@ -30,6 +30,22 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// The loads in this file encrypt, as users' jobs do. Only packets in the clear take the short path and form trains.
+TEST_F(Trial, EveryPromiseHoldsWithoutEncryption) {
+  const ShellResult result = trial("SENNIT_ENCRYPT=0", "--seed 2 --hosts 2 --faults 8 --gap 3 --rate 2000");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+// Without --calm, packets also come late, twice and damaged.
+TEST_F(Trial, EveryPromiseHoldsOnEncryptedLanes) {
+  const ShellResult result = trial("SENNIT_ENCRYPT=1",
+                                   "--seed 1 --hosts 2 --per-host 1 --faults 4 --gap 3 --rate 2000 --network clean "
+                                   "--largest 25165824 --count bytes_on_lanes dropped_replayed dropped_corrupt");
+  EXPECT_EQ(result.status, 0) << result;
+  for (const std::string counter : {"bytes_on_lanes", "dropped_replayed", "dropped_corrupt"})
+    EXPECT_THAT(result.output, ContainsRegex(counter + ": [1-9]"));
+}
+
 // The other faults pick a worker's packets by its port, which the connections that it makes do not have.
 TEST_F(Trial, EveryPromiseHoldsOverTcp) {
   const ShellResult result =

@@ -10,44 +10,49 @@ BINDINGS = "--bindings cpp c cpp python cpp libfabric"
 OF_HOSTS = f"--calm --largest {24 << 20} --kinds kill close pause cut-host cut-two-hosts one-way apart blackhole loss"
 
 
-def run(folder: str, seed: int, options: str, encrypts: bool = False) -> None:
+def run(folder: str, seed: int, options: str, encrypts: bool = True) -> None:
     with mock.patch.dict(os.environ, SENNIT_ENCRYPT=str(int(encrypts))):
         load.record(load.parse(["--folder", folder, *f"--seed {seed} --faults 60 --rate 500 {options}".split()]))
 
 
 def workers(folder: str, seed: int) -> None:
     """Workers in C++ suffer the faults of single processes, amid late, repeated and damaged packets."""
-    run(folder, seed, "", seed % 2 == 1)
+    run(folder, seed, "", encrypts=seed % 2 == 1)
 
 
 def bindings(folder: str, seed: int) -> None:
     """Workers of all four interfaces talk to each other."""
-    run(folder, seed, f"{BINDINGS} --network clean {OF_HOSTS} cut-in")
+    run(folder, seed, f"{BINDINGS} --network clean {OF_HOSTS} cut-in", encrypts=False)
 
 
 def sealed_bindings(folder: str, seed: int) -> None:
     """The same with encryption."""
-    run(folder, seed, f"{BINDINGS} --hosts 3 {OF_HOSTS} cut-in", True)
+    run(folder, seed, f"{BINDINGS} --hosts 3 {OF_HOSTS} cut-in")
 
 
 def loners(folder: str, seed: int) -> None:
     """Faults come quickly, and no worker has a neighbour to prove its exit."""
-    run(folder, seed, f"--bindings cpp libfabric c --per-host 1 --gap 2 --network clean {OF_HOSTS} cut-in")
+    run(
+        folder,
+        seed,
+        f"--bindings cpp libfabric c --per-host 1 --gap 2 --network clean {OF_HOSTS} cut-in",
+        encrypts=False,
+    )
 
 
 def unlaunched(folder: str, seed: int) -> None:
     """A surviving job that has no launcher."""
-    run(folder, seed, f"--workload job --hosts 5 --gap 5 --network clean {OF_HOSTS} cut-in")
+    run(folder, seed, f"--workload job --hosts 5 --gap 5 --network clean {OF_HOSTS} cut-in", encrypts=False)
 
 
 def sealed_unlaunched(folder: str, seed: int) -> None:
     """The same with encryption."""
-    run(folder, seed, f"--workload job --gap 5 --network clean {OF_HOSTS} cut-in", True)
+    run(folder, seed, f"--workload job --gap 5 --network clean {OF_HOSTS} cut-in")
 
 
 def hub(folder: str, seed: int) -> None:
     """A hub and its 1,920 peers wait for each other."""
-    run(folder, seed, f"--workload crowd --per-host 4 --gap 30 --network clean {OF_HOSTS}")
+    run(folder, seed, f"--workload crowd --per-host 4 --gap 30 --network clean {OF_HOSTS}", encrypts=False)
 
 
 def blocked_hub(folder: str, seed: int) -> None:
@@ -55,13 +60,13 @@ def blocked_hub(folder: str, seed: int) -> None:
     draw = random.Random(seed)
     kinds = draw.sample(["cut", "cut-in", "cut-out", "narrower", "pause"] * 2, 10)
     script = " ".join(f"0:{kind}:{draw.uniform(4, 8)}:{draw.choice([4.8, 4.8, 12])}" for kind in kinds)
-    run(folder, seed, f"--workload crowd --per-host 4 --network clean --calm --script {script}")
+    run(folder, seed, f"--workload crowd --per-host 4 --network clean --calm --script {script}", encrypts=False)
 
 
 def lane_workers(folder: str, seed: int) -> None:
     """Two workers with cores to spare move up to 24 MiB at a time by lanes. Run it alone."""
     options = f"--hosts 2 --per-host 1 --faults 20 --gap 4 --network clean --largest {24 << 20} --calm --rate 5000"
-    run(folder, seed, f"{options} --count bytes_on_lanes bytes_by_workers", seed % 2 == 1)
+    run(folder, seed, f"{options} --count bytes_on_lanes bytes_by_workers", encrypts=seed % 2 == 1)
 
 
 TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners, lane_workers]

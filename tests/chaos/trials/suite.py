@@ -9,7 +9,8 @@ import shutil
 import subprocess
 import tempfile
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from unittest import mock
 
 from check import evidence, judge_disks, judge_elastic, judge_jobs, judge_load, judge_mesh, judge_programs, plant
 from check.verdict import Verdict
@@ -25,6 +26,21 @@ FAMILIES = (
     (programs, judge_programs),
 )
 TRIALS = {trial.__name__: (trial, judge) for module, judge in FAMILIES for trial in module.TRIALS}
+# These never encrypt, or only with an odd seed. All others use the default settings, or have a twin of their own.
+OFTEN_PLAIN = ("hub", "blocked_hub", "loners", "workers", "lane_workers", "carriers")
+OFTEN_PLAIN += ("echoes", "shapes", "bundles", "lanes", "zombies", "held")
+
+
+def sealed(trial: Callable[[str, int], None]) -> Callable[[str, int], None]:
+    def twin(folder: str, seed: int) -> None:
+        with mock.patch.object(Lab, "is_sealed", True):
+            trial(folder, seed)
+
+    twin.__doc__ = f"The same as `{trial.__name__}`, with encryption at every seed."
+    return twin
+
+
+TRIALS |= {f"sealed_{name}": (sealed(TRIALS[name][0]), TRIALS[name][1]) for name in OFTEN_PLAIN}
 
 
 @contextlib.contextmanager
@@ -68,7 +84,7 @@ def run_trial(name: str, seed: int, records: str, options: argparse.Namespace) -
 
 
 def parse(words: list[str]) -> argparse.Namespace:
-    listing = "".join(f"\n  {name:18}{' '.join(trial.__doc__.split())}" for name, (trial, _) in TRIALS.items())
+    listing = "".join(f"\n  {name:20}{' '.join(trial.__doc__.split())}" for name, (trial, _) in TRIALS.items())
     parser = argparse.ArgumentParser(
         "sennit chaos trials", epilog="trials:" + listing, formatter_class=argparse.RawDescriptionHelpFormatter
     )
