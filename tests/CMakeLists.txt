@@ -7,7 +7,9 @@ add_library(test_support STATIC ${sources})
 target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
 target_compile_definitions(test_support PUBLIC SENNIT_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                            SENNIT_BUILD_DIR="${PROJECT_BINARY_DIR}")
-target_link_libraries(test_support PUBLIC GTest::gtest)
+target_link_libraries(test_support PUBLIC GTest::gmock)
+add_library(test_main OBJECT main.cpp)
+target_link_libraries(test_main PRIVATE test_support)
 
 add_subdirectory(sim)
 add_subdirectory(chaos)
@@ -58,7 +60,6 @@ if(TARGET night-mpi)
   sennit_test_program(beside_mpi Sennit::sennit PkgConfig::openmpi)
 endif()
 
-# The longest tests come first, so that a run does not end with all cores but a few idle.
 sennit_test_folder(sim/tests sennit_sim)
 sennit_test_folder(chaos/tests sennit_chaos sennit)
 
@@ -164,5 +165,7 @@ if(TARGET sennit_python AND NOT SENNIT_SANITIZE)
   add_dependencies(test_lifetimes sennit_python sennit_developer_tool)
   target_compile_definitions(test_lifetimes PRIVATE SENNIT_WITH_PYTHON)
 endif()
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest_first.cmake
-             ${CMAKE_CURRENT_SOURCE_DIR}/environments.cmake)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/environments.cmake)
+
+# Last, since ctest must know every test by then.
+add_subdirectory(schedule)

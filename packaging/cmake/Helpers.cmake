@@ -16,10 +16,10 @@ function(sennit_test_folder name)
   string(REGEX REPLACE /tests$ "" name ${name})
   string(REPLACE / _ target test_${name})
   add_executable(${target} ${sources})
-  target_link_libraries(${target} PRIVATE test_support GTest::gmock_main ${ARGN})
+  target_link_libraries(${target} PRIVATE test_main test_support ${ARGN})
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   gtest_discover_tests(${target} TEST_PREFIX ${name}/ DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 600)
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 600 PROCESSORS 4)
 endfunction()
 
 # A program that tests run, from tests/programs/NAME.cpp. Further arguments are libraries to link.

@@ -2,24 +2,23 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <chrono>
 #include <filesystem>
 #include <fstream>
 
 #include "scenario/scenario.hpp"
+#include "support/measured_run.hpp"
 #include "support/netlab.hpp"
 
 namespace sennit::test {
 namespace {
 
 constexpr int kSetUpFailed = 2, kSkipped = 77, kCommandNotFound = 127;
-/// A scenario that takes this long starts before all others, so that no run ends by waiting for it.
-constexpr int kLongSeconds = 100;
+/// The unit of tests/schedule.
+constexpr int kQuartersOfSlice = 4 * kOwnCores;
 
 /// One case of a scenario, on one version.
 struct Trial {
@@ -63,13 +62,8 @@ int play(const Trial& trial) {
            trial.folder.c_str(), trial.version.c_str(), trial.row.script.c_str(), trial.arguments.c_str(), nullptr);
     _exit(kCommandNotFound);
   }
-  const auto began = std::chrono::steady_clock::now();
   int status = 0;
-  rusage used{};
-  if (child < 0 || wait4(child, &status, 0, &used) != child) return -1;
-  fmt::print("It took {:.0f} s, and {} s of processor time.\n",
-             std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(),
-             used.ru_utime.tv_sec + used.ru_stime.tv_sec);
+  if (child < 0 || waitpid(child, &status, 0) != child) return -1;
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
@@ -85,48 +79,42 @@ class TrialTest : public testing::Test {
     }
     const int status = play(trial_);
     SENNIT_SKIP_WITHOUT(status != kSkipped, "what its script has named");
+    ASSERT_NE(status, kSetUpFailed) << "Its set-up or its control has failed.";
     if (trial_.row.open.empty() || status == kCommandNotFound) {
-      EXPECT_EQ(status, 0) << (status == kSetUpFailed ? "Its set-up or its control has failed." : "");
-    } else if (status == 0) {
-      // That fails nothing, because some bugs show only now and then.
-      fmt::print("NOTE: passed, although its bug is open: {}\n", trial_.row.open);
-    } else if (status == kSetUpFailed) {
-      fmt::print("NOTE: did not get as far as its open bug\n");
-    } else {
-      fmt::print("It failed as expected: {}\n", trial_.row.open);
+      EXPECT_EQ(status, 0);
+      return;
     }
+    ASSERT_NE(status, 0) << "It passed, and so does not show its open bug: " << trial_.row.open;
+    fmt::print("It failed as expected: {}\n", trial_.row.open);
   }
 
  private:
   const Trial& trial_;
 };
 
-/// ctest starts the costliest tests first. Those that need several cores of a slice come before those that need one,
-/// which would otherwise never leave them room.
-int cost_of(const Scenario& row) {
-  return (row.seconds >= kLongSeconds ? kOwnCores + row.cores : row.cores) * 1000 + row.seconds;
-}
-
-std::string room_for(const Scenario& row) {
-  if (row.cores == kWholeMachine) return "RUN_SERIAL ON COST -1";
-  if (row.cores == kAlone) return fmt::format("RUN_SERIAL ON COST -1 RESOURCE_GROUPS slices:{}", kOwnCores);
-  return fmt::format("PROCESSORS {0} RESOURCE_GROUPS slices:{0} COST {1}", row.cores, cost_of(row));
+/// What tests/schedule/schedule.cmake must know of a scenario.
+std::string room_for(const std::string& test, const Scenario& row) {
+  if (row.cores > 0) return fmt::format("list(APPEND scenarios {0})\nset(cores_of_{0} {1})\n", test, row.cores);
+  return fmt::format("set(is_alone_{0} ON)\nset_tests_properties({0} PROPERTIES RUN_SERIAL ON COST -1 {1})\n", test,
+                     row.cores == kAlone ? fmt::format("RESOURCE_GROUPS slices:{}", kQuartersOfSlice) : "");
 }
 
 void describe_to_ctest(const std::filesystem::path& folder) {
   std::vector<std::string> slices(std::max<std::size_t>(1, usable_cores().size() / kOwnCores));
-  for (std::size_t i = 0; i < slices.size(); ++i) slices[i] = fmt::format(R"({{"id":"{}","slots":{}}})", i, kOwnCores);
+  for (std::size_t i = 0; i < slices.size(); ++i)
+    slices[i] = fmt::format(R"({{"id":"{}","slots":{}}})", i, kQuartersOfSlice);
   std::ofstream(folder / "slices.json") << fmt::format(
       R"({{"version":{{"major":1,"minor":0}},"local":[{{"slices":[{}]}}]}})", fmt::join(slices, ","));
 
   std::ofstream out(folder / "tests.cmake");
   for (const Trial& trial : trials()) {
-    const Scenario& row = trial.row;
+    const std::string test = trial.suite + "." + trial.name;
     out << fmt::format(
-        "add_test({0}.{1} [[{2}/tests/scenarios]] --gtest_filter={0}.{1})\n"
-        "set_tests_properties({0}.{1} PROPERTIES {3} LABELS [[scenario{4}]] TIMEOUT 630\n"
-        "                     SKIP_REGULAR_EXPRESSION [=[\\[  SKIPPED \\]]=])\n",
-        trial.suite, trial.name, SENNIT_BUILD_DIR, room_for(row), trial.version.empty() ? "" : ";latest");
+               "add_test({0} [[{1}/tests/scenarios]] --gtest_filter={0})\n"
+               "set_tests_properties({0} PROPERTIES LABELS [[scenario{2}{3}]] TIMEOUT 630\n"
+               "                     SKIP_REGULAR_EXPRESSION [=[\\[  SKIPPED \\]]=])\n",
+               test, SENNIT_BUILD_DIR, trial.version.empty() ? "" : ";latest", trial.row.open.empty() ? "" : ";open")
+        << room_for(test, trial.row);
   }
 }
 
@@ -166,10 +154,9 @@ Scenarios::Scenarios(std::initializer_list<Scenario> rows, const char* file) {
 int main(int argc, char** argv) {
   using namespace sennit::test;
   if (argc == 3 && argv[1] == std::string_view("--ctest")) return describe_to_ctest(argv[2]), 0;
-  testing::InitGoogleTest(&argc, argv);
   for (const Trial& trial : trials()) {
     testing::RegisterTest(trial.suite.c_str(), trial.name.c_str(), nullptr, nullptr, __FILE__, __LINE__,
                           [&trial]() -> testing::Test* { return new TrialTest(trial); });
   }
-  return RUN_ALL_TESTS();
+  return run_and_measure(argc, argv);
 }

@@ -22,4 +22,5 @@ foreach(bug ${bugs})
   target_compile_options(mutant_${name} PRIVATE -w)
   set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_test(NAME sim/mutation/${name} COMMAND mutant_${name} ${checker})
+  set_tests_properties(sim/mutation/${name} PROPERTIES PROCESSORS 4) # Quarters of a core.
 endforeach()

@@ -1,0 +1,48 @@
+# ctest reads this after all tests are known. It gives each test room for the processor time that it was measured to take,
+# and an order. The unit is a quarter of a core. See docs/internals/ci.md.
+set(quarters_of_core 4)
+set(quarters_of_slice 16)
+
+# A test that takes this long starts before all others, so that no run ends by waiting for it. Otherwise the widest start
+# first, for which the narrow ones would never leave room.
+set(long_seconds 60)
+
+function(give_room name quarters seconds)
+  if(DEFINED "is_alone_${name}")
+    return()
+  endif()
+  if(DEFINED "cores_of_${name}")
+    if(${cores_of_${name}} GREATER 1)
+      math(EXPR quarters "${cores_of_${name}} * ${quarters_of_core}")
+    endif()
+    set(slots RESOURCE_GROUPS slices:${quarters})
+  endif()
+  set(rank ${quarters})
+  if(seconds GREATER_EQUAL long_seconds)
+    math(EXPR rank "${rank} + ${quarters_of_slice}")
+  endif()
+  math(EXPR cost "${rank} * 1000 + ${seconds}")
+  set_tests_properties("${name}" PROPERTIES PROCESSORS ${quarters} COST ${cost} ${slots})
+endfunction()
+
+foreach(name ${scenarios})
+  give_room(${name} ${quarters_of_core} 5)
+endforeach()
+
+if(EXISTS ${costs})
+  file(STRINGS ${costs} lines REGEX "^[0-9]")
+endif()
+foreach(line ${lines})
+  string(REGEX MATCH "^([0-9]+)\\.([0-9]) ([0-9]+)\\.([0-9]) (.+)$" whole "${line}")
+  set(tenths ${CMAKE_MATCH_1}${CMAKE_MATCH_2})
+  # Half as much again as its average load, since that comes in bursts.
+  math(EXPR quarters "${CMAKE_MATCH_3}${CMAKE_MATCH_4} * ${quarters_of_core} * 3 / 2 / ${tenths} + 1")
+  math(EXPR whole_cores "(${CMAKE_MATCH_3}${CMAKE_MATCH_4} * 9 / 10 / ${tenths} + 1) * ${quarters_of_core}")
+  if(quarters GREATER whole_cores)
+    set(quarters ${whole_cores})
+  endif()
+  if(quarters GREATER quarters_of_slice)
+    set(quarters ${quarters_of_slice})
+  endif()
+  give_room("${CMAKE_MATCH_5}" ${quarters} ${CMAKE_MATCH_1})
+endforeach()
