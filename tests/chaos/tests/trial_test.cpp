@@ -36,9 +36,10 @@ TEST_F(Trial, EveryPromiseHoldsWithoutEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-// Without --calm, packets also come late, twice and damaged.
+// Without --calm, packets also come late, twice and damaged. By default one of the two would use `direct`, which has no
+// lanes.
 TEST_F(Trial, EveryPromiseHoldsOnEncryptedLanes) {
-  const ShellResult result = trial("SENNIT_ENCRYPT=1",
+  const ShellResult result = trial("SENNIT_ENCRYPT=1 SENNIT_PROVIDERS=shm,udp",
                                    "--seed 1 --hosts 2 --per-host 1 --faults 4 --gap 3 --rate 2000 --network clean "
                                    "--largest 25165824 --count bytes_on_lanes dropped_replayed dropped_corrupt");
   EXPECT_EQ(result.status, 0) << result;

@@ -8,6 +8,8 @@ from trials import load
 
 BINDINGS = "--bindings cpp c cpp python cpp libfabric"
 OF_HOSTS = f"--calm --largest {24 << 20} --kinds kill close pause cut-host cut-two-hosts one-way apart blackhole loss"
+ON_LANES = f"--hosts 2 --per-host 1 --faults 20 --gap 4 --network clean --largest {24 << 20} --calm --rate 5000"
+ON_LANES += " --count bytes_on_lanes bytes_by_workers"
 
 
 def run(folder: str, seed: int, options: str, encrypts: bool = True) -> None:
@@ -65,8 +67,14 @@ def blocked_hub(folder: str, seed: int) -> None:
 
 def lane_workers(folder: str, seed: int) -> None:
     """Two workers with cores to spare move up to 24 MiB at a time by lanes. Run it alone."""
-    options = f"--hosts 2 --per-host 1 --faults 20 --gap 4 --network clean --largest {24 << 20} --calm --rate 5000"
-    run(folder, seed, f"{options} --count bytes_on_lanes bytes_by_workers", encrypts=seed % 2 == 1)
+    run(folder, seed, ON_LANES, encrypts=seed % 2 == 1)
 
 
-TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners, lane_workers]
+def sealed_lane_workers(folder: str, seed: int) -> None:
+    """The same with encryption at every seed. Neither worker uses `direct`, so both also receive by lanes."""
+    with mock.patch.dict(os.environ, SENNIT_PROVIDERS="shm,udp"):
+        run(folder, seed, ON_LANES)
+
+
+TRIALS = [unlaunched, sealed_unlaunched, hub, blocked_hub, workers, bindings, sealed_bindings, loners]
+TRIALS += [lane_workers, sealed_lane_workers]

@@ -27,7 +27,7 @@ FAMILIES = (
 )
 TRIALS = {trial.__name__: (trial, judge) for module, judge in FAMILIES for trial in module.TRIALS}
 # These never encrypt, or only with an odd seed. All others use the default settings, or have a twin of their own.
-OFTEN_PLAIN = ("hub", "blocked_hub", "loners", "workers", "lane_workers", "carriers")
+OFTEN_PLAIN = ("hub", "blocked_hub", "loners", "workers", "carriers")
 OFTEN_PLAIN += ("echoes", "shapes", "bundles", "lanes", "zombies", "held")
 
 

@@ -39,8 +39,9 @@ class Victim:
         return self.load.homes[self.rank]
 
     def start(self, clock_set_back: bool) -> None:
+        providers = self.load.env.get("SENNIT_PROVIDERS", "shm,direct" if self.host % 4 == 1 else "shm,udp")
         # No incarnation has a home, so none can find what the one before it left there.
-        settings = {"HOME": "/nonexistent", "SENNIT_PROVIDERS": "shm,direct" if self.host % 4 == 1 else "shm,udp"}
+        settings = {"HOME": "/nonexistent", "SENNIT_PROVIDERS": providers}
         if self.dice.one_in(4):  # so little room that it must push back
             settings.update(SENNIT_UNEXPECTED_BYTES="65536", SENNIT_UNEXPECTED_MESSAGES="16")
         if self.dice.one_in(4):
