@@ -398,6 +398,9 @@ void sennit_fortran_all_gather(sennit_job* const* job, Array* mine, Array* all, 
   report(error, [&] {
     const std::size_t size = contiguous_bytes(*mine);
     require(!are_other_numbers(*mine, *all), "`mine` and `all` differ in type or kind");
+    // A polymorphic scalar shows only its declared type here.
+    require(mine->rank != 0 || mine->type != CFI_type_struct || all->type != CFI_type_struct || size == all->elem_len,
+            "`mine` and `all` differ in type: pass a polymorphic `mine` from within `select type`");
     require(contiguous_bytes(*all) >= size * sennit_size(opened(job)), "`all` needs room for every rank's data");
     return sennit_all_gather(*job, mine->base_addr, size, all->base_addr);
   });
@@ -502,6 +505,11 @@ int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
     return SENNIT_OK;
   });
   return is_exact ? 1 : 0;
+}
+
+void sennit_gfortran_locate_(const ScalarOfClass* scalar, void** first, std::size_t* size) {
+  *first = scalar->first;
+  *size = size_of(*scalar);
 }
 
 // The caller's flags decide whether gfortran adds no, one or two underscores to the name of an external procedure.

@@ -132,7 +132,7 @@ module sennit
   ! Programs call each procedure NAME_any by the generic name sennit_NAME. The arguments of `sennit_register`,
   ! `sennit_checkpoint_add`, and a receive or read with a request are those of sennit_c_NAME, in array_calls.inc.
   include "generics.inc"
-  private :: is_exact, is_integer
+  private :: is_exact, is_integer, is_remote
 
 contains
 
@@ -158,27 +158,27 @@ contains
   ! A send ends only once its data is in the matching receive's buffer, so post receives first.
   subroutine send_any(job, to, tag, data, request, error)
     type(sennit_job), intent(in) :: job
-    class(*), intent(in) :: to
-    integer(c_int), value :: tag
+    class(*), intent(in) :: to, tag
     type(*), intent(in), asynchronous, target :: data(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
-    integer(c_int) :: number
+    integer(c_int) :: number, label
     if (.not. is_integer(to, number, error)) return
-    if (is_exact(data, error)) call sennit_c_send(job, number, tag, data, request, error)
+    if (.not. is_integer(tag, label, error)) return
+    if (is_exact(data, error)) call sennit_c_send(job, number, label, data, request, error)
   end subroutine
 
   ! `completion` is set only if there is no `request`.
   subroutine receive_any(job, from, tag, buffer, completion, error)
     type(sennit_job), intent(in) :: job
-    class(*), intent(in) :: from
-    integer(c_int), value :: tag
+    class(*), intent(in) :: from, tag
     type(*), intent(inout), asynchronous, target :: buffer(..)
     type(sennit_completion), intent(out), optional :: completion
     integer(c_int), intent(out), optional :: error
-    integer(c_int) :: number
+    integer(c_int) :: number, label
     if (.not. is_integer(from, number, error)) return
-    if (is_exact(buffer, error)) call sennit_c_receive(job, number, tag, buffer, completion=completion, error=error)
+    if (.not. is_integer(tag, label, error)) return
+    if (is_exact(buffer, error)) call sennit_c_receive(job, number, label, buffer, completion=completion, error=error)
   end subroutine
 
   ! Waits for a request, or all of an array, and gives the first error. An unused one counts as a success.
@@ -193,25 +193,31 @@ contains
   ! of your own that has the shape of the peer's. Neither of those is touched.
   subroutine read_any(job, from, remote, buffer, section, array, error)
     type(sennit_job), intent(in) :: job
-    integer(c_int), value :: from
-    type(sennit_remote), intent(in) :: remote
+    class(*), intent(in) :: from, remote
     type(*), intent(inout), asynchronous, target :: buffer(..)
     type(*), intent(in), optional, target :: section(..), array(..)
     integer(c_int), intent(out), optional :: error
+    integer(c_int) :: number
+    type(sennit_remote) :: place
+    if (.not. is_integer(from, number, error)) return
+    if (.not. is_remote(remote, place, error)) return
     if (.not. is_exact(section, error)) return
-    if (is_exact(buffer, error)) call sennit_c_read(job, from, remote, buffer, section, array, error=error)
+    if (is_exact(buffer, error)) call sennit_c_read(job, number, place, buffer, section, array, error=error)
   end subroutine
 
   subroutine write_any(job, to, remote, data, section, array, request, error)
     type(sennit_job), intent(in) :: job
-    integer(c_int), value :: to
-    type(sennit_remote), intent(in) :: remote
+    class(*), intent(in) :: to, remote
     type(*), intent(in), asynchronous, target :: data(..)
     type(*), intent(in), optional, target :: section(..), array(..)
     type(sennit_request), intent(out), optional :: request
     integer(c_int), intent(out), optional :: error
+    integer(c_int) :: number
+    type(sennit_remote) :: place
+    if (.not. is_integer(to, number, error)) return
+    if (.not. is_remote(remote, place, error)) return
     if (.not. is_exact(section, error)) return
-    if (is_exact(data, error)) call sennit_c_write(job, to, remote, data, section, array, request, error)
+    if (is_exact(data, error)) call sennit_c_write(job, number, place, data, section, array, request, error)
   end subroutine
 
   ! `op` is SENNIT_SUM unless you give it. `once` is a tally, an integer(8) of that peer's which starts at 0.
@@ -240,9 +246,11 @@ contains
   subroutine broadcast_any(job, values, root, error)
     type(sennit_job), intent(in) :: job
     type(*), intent(inout), target :: values(..)
-    integer(c_int), value :: root
+    class(*), intent(in) :: root
     integer(c_int), intent(out), optional :: error
-    if (is_exact(values, error)) call sennit_c_broadcast(job, values, root, error)
+    integer(c_int) :: number
+    if (.not. is_integer(root, number, error)) return
+    if (is_exact(values, error)) call sennit_c_broadcast(job, values, number, error)
   end subroutine
 
   subroutine sennit_all_reduce(job, values, op, error)
@@ -285,16 +293,20 @@ contains
   ! After a restore, copies a variable of an inherited part into an array of the same size.
   subroutine checkpoint_read_any(checkpoint, part, name, array, error)
     type(sennit_checkpoint), intent(in) :: checkpoint
-    class(*), intent(in) :: part
-    character(kind=c_char, len=*), intent(in) :: name
+    class(*), intent(in) :: part, name
     type(*), intent(inout) :: array(..)
     integer(c_int), intent(out), optional :: error
     integer(c_int) :: number
     if (.not. is_integer(part, number, error)) return
-    if (is_exact(array, error)) call sennit_c_checkpoint_read(checkpoint, number, name, array, error)
+    select type (name)
+    type is (character(*, c_char))
+      if (is_exact(array, error)) call sennit_c_checkpoint_read(checkpoint, number, name, array, error)
+    class default
+      call sennit_c_refuse("a variable's name must be a text" // c_null_char, error)
+    end select
   end subroutine
 
-  ! Three procedures take an integer as `class(*)`, since gfortran would else find them ambiguous with those for text.
+  ! Some procedures take an argument as `class(*)`, since gfortran would else find them ambiguous with those for scalars.
   logical function is_integer(given, number, error)
     class(*), intent(in) :: given
     integer(c_int), intent(out) :: number
@@ -305,8 +317,23 @@ contains
       number = given
       is_integer = .true.
     class default
-      call sennit_c_refuse("a rank or a part must be a default integer" // c_null_char, error)
+      call sennit_c_refuse("a rank, a tag or a part must be a default integer" // c_null_char, error)
     end select
+  end function
+
+  ! `select type` cannot name a type with `bind(c)`.
+  logical function is_remote(given, remote, error)
+    class(*), intent(in) :: given
+    type(sennit_remote), intent(out) :: remote
+    integer(c_int), intent(out), optional :: error
+    is_remote = has_type_of(remote)
+    if (is_remote) remote = transfer(given, remote)
+    if (.not. is_remote) call sennit_c_refuse("`remote` must be a sennit_remote" // c_null_char, error)
+  contains
+    logical function has_type_of(other)
+      class(*), intent(in) :: other
+      has_type_of = same_type_as(given, other)
+    end function
   end function
 
   ! Whether `data` describes the memory that the caller named. If not, the call fails.

@@ -79,8 +79,8 @@ contains
     call check(done(1)%peer == other .and. done(1)%tag == 5 .and. done(1)%bytes == 4 * 30 * 40 * 8, "a wrong completion")
 
     words = ["one  ", "two  ", "three"]
-    if (rank == 0) call sennit_send(job, 1, -1, words(3:1:-2))
-    if (rank == 1) call sennit_receive(job, 0, -1, words(1:2), completion=done(1))
+    if (rank == 0) call sennit_c_send(job, 1, -1, words(3:1:-2))
+    if (rank == 1) call sennit_c_receive(job, 0, -1, words(1:2), completion=done(1))
     if (rank == 1) call check(words(1) == "three" .and. words(2) == "one" .and. done(1)%tag == -1, "text was not received")
     call sennit_receive(job, other, 6, u(2:1, :, :), requests(1))
     call sennit_send(job, other, 6, u(:, :, 5:1))
@@ -264,7 +264,7 @@ contains
     wide = merge(4_"wxyz", 4_"----", rank == 0)
     call sennit_broadcast(job, wide, 0)
     call share(word)
-    call sennit_all_gather(job, wide, both)
+    call sennit_c_all_gather(job, wide, both)
     call check(word == "abcdef" .and. all(both == 4_"wxyz"), "the text did not arrive")
     call sennit_receive(job, other, 1, wide(1:2), request)
     call sennit_send(job, other, 1, both(0)(3:4))
@@ -302,7 +302,7 @@ contains
     call sennit_barrier(job)
     call sennit_receive(job, other, 1, got)
     call check(all(got == 2), "freed memory was sent")
-    call sennit_receive(job, other, 2, words(1:3:2), requests(2))
+    call sennit_c_receive(job, other, 2, words(1:3:2), requests(2))
     call sennit_receive(job, other, 2, word, requests(3))
     call sennit_receive(job, other, 2, one, requests(4))
     call sennit_send(job, other, 2, "firstthird")

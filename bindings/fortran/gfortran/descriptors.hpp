@@ -14,7 +14,7 @@ struct Dimension {
 
 /// A `type(*)` of assumed rank. Its dimensions follow it.
 struct Descriptor {
-  static constexpr signed char kComplex = 4, kDerived = 5;  // The numbers come first, in the order of CFI's types.
+  static constexpr signed char kComplex = 4, kDerived = 5, kText = 6;  // Numbers come first, in CFI's order.
 
   void* first;
   std::ptrdiff_t offset;
@@ -28,6 +28,12 @@ struct Descriptor {
 
   /// Throws unless these are whole elements of this size. Otherwise `first` may be wrong.
   void require_exact(std::size_t size) const {
+    if (type == kText && rank > 0) {
+      throw std::invalid_argument(
+          "gfortran passes a section of an array of character(len=:) as other elements, and it looks like any array of "
+          "text: pass one element at a time, or a derived type that holds the text. If the length is fixed, you may "
+          "also call sennit_c_send, sennit_c_all_gather and the like");
+    }
     // An array that `a = reshape(...)` has allocated has no span. Most old contents cannot be a larger element's size.
     constexpr std::size_t kBeyondAnyElement = std::size_t{1} << 40;
     if (size == element_size && (rank == 0 || span <= size || span >= kBeyondAnyElement)) return;

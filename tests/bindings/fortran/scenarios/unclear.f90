@@ -1,5 +1,6 @@
 ! Receives four integers into an argument that gfortran describes only in part. "plain" is the control.
 program unclear
+  use, intrinsic :: iso_c_binding
   use sennit
   implicit none
   type cell
@@ -9,12 +10,13 @@ program unclear
     integer :: c = 0, d = 0
   end type
   type(sennit_job) :: job
-  type(sennit_request) :: request
-  type(cell), asynchronous :: cells(4)
+  type(sennit_request) :: request, refused
+  type(cell), asynchronous, target :: cells(4)
   class(cell), allocatable :: any_cell
   integer, asynchronous :: got(4) = 0
   character(len=16) :: mode
-  character(len=:), allocatable :: texts(:)
+  character(len=:), allocatable, asynchronous :: texts(:)
+  integer :: errors(3)
 
   call get_command_argument(1, mode)
   call sennit_join(job)
@@ -23,18 +25,21 @@ program unclear
     call post(got)
     call complete
   case ("copy")
-    call post(cells%b)
-    call complete
-    got = cells%b
+    if (.not. is_copy(cells%b)) error stop "gfortran no longer passes a copy"
+    call sennit_receive(job, 0, 1, cells%b, request, error=errors(1))
+    if (errors(1) /= SENNIT_INVALID_ARGUMENT) error stop "a component was not refused"
+    stop
   case ("polymorphic")
-    any_cell = big(1, 2, 3, 4)
-    call sennit_send(job, 0, 1, any_cell, request)
-    call sennit_receive(job, 0, 1, got)
-    call sennit_wait(request)
+    call polymorphic
   case ("deferred")
-    texts = [repeat("-", 16), transfer([1, 2, 3, 4], mode)]
+    texts = [mode, mode]
+    texts(2) = transfer([1, 2, 3, 4], mode)
     call post(got)
-    call sennit_send(job, 0, 1, texts(2:2))
+    call sennit_send(job, 0, 1, texts(2:2), error=errors(1))
+    call sennit_receive(job, 0, 2, texts(2:2), refused, error=errors(2))
+    call sennit_all_gather(job, mode, texts(2:2), error=errors(3))
+    if (any(errors /= SENNIT_INVALID_ARGUMENT)) error stop "an array of text was not refused"
+    call sennit_send(job, 0, 1, texts(2))
     call sennit_wait(request)
   case default
     call fill_stack
@@ -50,6 +55,31 @@ contains
   subroutine post(buffer)
     integer, asynchronous :: buffer(:)
     call sennit_receive(job, 0, 1, buffer, request)
+  end subroutine
+
+  logical function is_copy(buffer)
+    integer, asynchronous, target :: buffer(:)
+    is_copy = .not. c_associated(c_loc(buffer(1)), c_loc(cells(1)%b))
+  end function
+
+  ! The numbers pass through each call, and would be cut short by any that took the declared type.
+  subroutine polymorphic
+    class(cell), allocatable :: second, third
+    integer, asynchronous :: lent(4)
+    type(sennit_region) :: region
+    type(sennit_remote) :: remote
+    any_cell = big(1, 2, 3, 4)
+    allocate (big :: second, third)
+    call sennit_send(job, 0, 1, any_cell, request)
+    call sennit_receive(job, 0, 1, second)
+    call sennit_wait(request)
+    call sennit_register(job, lent, region, remote)
+    call sennit_write(job, 0, remote, second)
+    call sennit_read(job, 0, remote, third)
+    call sennit_deregister(region)
+    call post(got)
+    call sennit_send(job, 0, 1, third)
+    call sennit_wait(request)
   end subroutine
 
   subroutine complete
