@@ -12,6 +12,7 @@
 #include "bindings/libfabric/mpi/mpich.hpp"
 #include "bindings/libfabric/poll_set.hpp"
 #include "bindings/libfabric/socket_address.hpp"
+#include "fabric/objects/exit_guard.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -74,6 +75,7 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       client_{.is_mpi = is_called_by_mpi()} {
   ops = &table;
   mr = &registration_table;
+  fabric::keep_regions_through_exit(native_);
   if (serves_mpi()) configure_mpich();
 }
 

@@ -171,7 +171,7 @@ Inspection EndpointState::inspect() {
 void EndpointState::disown_buffers() {
   if (inherited()) return;
   const auto locked = lock();
-  domain().regions.close_all_in({});
+  domain().regions.close_lent_and_all_in({});
   if (health() == Errc::ok) stack_->disown({});
   progress().reconsider_hold();
   if (health() != Errc::ok) return;

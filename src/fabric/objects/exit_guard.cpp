@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
+#include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/stack/stack.hpp"
 
@@ -26,9 +27,19 @@ void for_each_stack(const Inspector& inspector, Visit visit) {
 
 }  // namespace
 
+void keep_regions_through_exit(Domain& domain) {
+  DomainState& state = *Access::state(domain);
+  const std::scoped_lock locked(state.progress);
+  state.exit_guard.keep_regions();
+}
+
+void ExitGuard::region_lent(RegionKey key) {
+  if (state_ == State::before_exit && !keeps_regions_) domain_.regions.mark_as_lent(key);
+}
+
 void ExitGuard::disown(AddressRange gone) {
   domain_.crew.disband();
-  domain_.regions.close_all_in(gone);
+  domain_.regions.close_lent_and_all_in(gone);
   for_each_stack(domain_.inspector, [gone](Stack* stack) {
     if (!gone.is_everything() || !is_own(stack)) stack->disown(gone);
   });

@@ -1,5 +1,6 @@
 // Keeps peers from a domain's memory while an exit runs the program's handlers and static destructors. Those may free
-// the memory, or may still need it, and nothing tells which. So it is touched only while the program is in the library.
+// the memory, or may still need it, and nothing tells which. Regions of lent memory therefore close as the exit begins.
+// The buffers of operations, and the other regions, are touched only while the program is in the library.
 //
 // When the program is not, the library's own threads at first *hold* the whole domain, and peers wait as they would for
 // a paused process. That must end before they give us up. From then on those threads run a *suspended* domain:
@@ -14,6 +15,7 @@
 #pragma once
 
 #include "base/at_exit.hpp"
+#include "sennit/memory_region.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::fabric {
@@ -21,11 +23,18 @@ namespace sennit::fabric {
 class DomainState;
 class Stack;
 
+/// Leaves the regions that this domain opens from now on open during an exit, although their memory is lent. libfabric
+/// and MPI allow their use in exit handlers, and their programs have no other kind of region.
+void keep_regions_through_exit(Domain& domain);
+
 /// All of its methods need the domain's lock.
 class ExitGuard {
  public:
   explicit ExitGuard(DomainState& domain) : domain_(domain) {}
 
+  void keep_regions() { keeps_regions_ = true; }
+  /// Call when a region has opened that does not own its memory.
+  void region_lent(RegionKey key);
   /// Takes a step of the exit: see `AtExit`.
   void disown(AddressRange gone);
   /// See `Progress::ExitHold`.
@@ -45,7 +54,7 @@ class ExitGuard {
   DomainState& domain_;
   State state_ = exit_has_begun ? State::off : State::before_exit;
   Time hold_end_{};
-  bool was_suspended_ = false;
+  bool keeps_regions_ = false, was_suspended_ = false;
   /// Whether the program sleeps on a descriptor, which counts as being in the library after a first suspension.
   bool caller_sleeps_ = false;
   bool amid_collective_ = false;  ///< Whether a collective was under way at the first step.

@@ -83,6 +83,7 @@ class RegionState : public InDomain {
                   fmt::format("cannot register memory: key {:#x} is in use, or base + size passes 2^64",
                               static_cast<std::uint64_t>(start_.key)));
     }
+    if (!owned_.start && memory.size_bytes() != 0) domain().exit_guard.region_lent(start_.key);
     mark_as_remote(options.write_counter);
     tell_transports(&Transport::memory_registered);
   }

@@ -250,7 +250,9 @@ void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
   if (request.disowned && request.operation == Operation::write && !status.ok())
     status = {Errc::canceled, status.outcome()};
-  if (status == Errc::canceled) requests_.bar_fences(peer_state.peer);
+  // An exit has stopped it. In a job, a region that its owner's leaving has closed gives `revoked`.
+  if (status == Errc::canceled || (status == Errc::revoked && request.operation != Operation::read))
+    requests_.bar_fences(peer_state.peer);
   if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);

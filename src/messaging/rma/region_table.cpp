@@ -52,18 +52,21 @@ void RegionTable::close(RegionKey key, ClosedKeys::Cause cause) {
   if (regions_.erase(key) != 0) closed_keys_.add(key, cause);
 }
 
-void RegionTable::close_all_in(AddressRange range) {
-  std::erase_if(regions_, [&](const auto& entry) {
-    const bool closes = range.is_everything() || std::ranges::any_of(entry.second.pieces, [range](Bytes piece) {
-                          return range.overlaps(piece);
-                        });
+void RegionTable::mark_as_lent(RegionKey key) { regions_.at(key).is_lent = true; }
+
+void RegionTable::close_lent_and_all_in(AddressRange range) {
+  const std::size_t closed = std::erase_if(regions_, [&](const auto& entry) {
+    const bool closes =
+        entry.second.is_lent || range.is_everything() ||
+        std::ranges::any_of(entry.second.pieces, [range](Bytes piece) { return range.overlaps(piece); });
     if (closes) closed_keys_.add(entry.first, ClosedKeys::Cause::exit);
     return closes;
   });
+  has_lost_regions_ |= closed != 0;
 }
 
 Errc RegionTable::refusal_of(RegionKey key) const {
-  return suspended_ ? closed_keys_.refusal_at_exit() : closed_keys_.refusal_of(key);
+  return suspended_ || has_lost_regions_ ? closed_keys_.refusal_at_exit() : closed_keys_.refusal_of(key);
 }
 
 void RegionTable::set_write_counter(RegionKey key, Counter* counter) {

@@ -30,6 +30,7 @@ struct Region {
   std::uint64_t serial = 0;
   Counter* write_counter = nullptr;
   Rights rights = Rights::none;
+  bool is_lent = false;  ///< Whether an exit may free the memory without closing the region.
   /// Checks whether pages are mapped. It is set only for a sparse region, which has no `pieces` but `size` addresses
   /// from `sparse_start`.
   PageProbe probe = nullptr;
@@ -73,8 +74,12 @@ class RegionTable {
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Removes the region. No messenger or transport touches its memory afterwards.
   void close(RegionKey key, ClosedKeys::Cause cause = ClosedKeys::Cause::program);
-  /// Removes the regions that have a piece in the range. A sparse region has none, and goes only with everything.
-  void close_all_in(AddressRange range);
+  void mark_as_lent(RegionKey key);
+  /// For an exit: removes the lent regions, and those that have a piece in the range. A sparse region has none, and
+  /// otherwise goes only with everything.
+  void close_lent_and_all_in(AddressRange range);
+  /// Whether a key that `find` does not find may be that of a region which an exit has removed.
+  bool has_lost_regions() const { return has_lost_regions_; }
   bool empty() const { return regions_.empty(); }
   /// Whether `find` has ever found a region for a peer. Any thread may ask at any time.
   bool has_been_accessed() const { return has_been_accessed_.load(std::memory_order_relaxed); }
@@ -111,7 +116,7 @@ class RegionTable {
   std::unordered_map<RegionKey, Region> regions_;
   ClosedKeys closed_keys_;
   std::uint64_t opened_ = 0;
-  bool suspended_ = false;
+  bool suspended_ = false, has_lost_regions_ = false;
   mutable std::atomic<bool> has_been_accessed_ = false;
 };
 

@@ -188,6 +188,14 @@ void Responder::landed(PeerState& peer_state, std::size_t size) {
   IncomingRma& incoming = *peer_state.incoming;
   incoming.arrived += size;
   if (incoming.arrived < incoming.size) return;
+  if (regions_.has_lost_regions() && regions_.find(incoming.access.key) == nullptr &&
+      (incoming.atomic || !incoming.status.ok())) [[unlikely]] {
+    // An exit has stopped it, so what is ordered after it must not arrive. Both codes tell the initiator so.
+    with_lost_bytes_.insert(peer_state.peer);
+    const bool is_in_job = regions_.refusal_of(incoming.access.key) == Errc::revoked;
+    incoming.status = {is_in_job ? Errc::revoked : Errc::canceled,
+                       incoming.atomic ? Outcome::did_not_happen : incoming.status.outcome()};
+  }
   if (!incoming.status.ok()) {
     refuse(peer_state, incoming.access.id, incoming.status);
   } else if (incoming.atomic) {

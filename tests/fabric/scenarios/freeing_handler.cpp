@@ -3,7 +3,8 @@
 //
 //   exit, thread   the vectors are static, and the main thread or another calls `exit`
 //   return         they are locals of `main`, which returns
-//   barrier        the control: they are never freed, and the handler waits for rank 0, whose operations must succeed
+//   barrier        the control: they are never freed, the region owns its memory, and the handler waits for rank 0,
+//                  whose operations must succeed
 #include "scenario/parts.hpp"
 
 using namespace scenario;
@@ -33,7 +34,9 @@ int main(int, char** arguments) {
   Words locals = statics;
   const std::span words(ending == "return" ? locals : is_control ? *new Words(statics) : statics);
   Endpoint& endpoint = job->endpoint();
-  region = new MemoryRegion(job->domain(), words.first(8));
+  region = new MemoryRegion(is_control ? job->domain().allocate(words.first(8).size_bytes())
+                                       : MemoryRegion(job->domain(), words.first(8)));
+  if (is_control) std::ranges::fill(region->as<std::uint64_t>(), 42);
   const RemoteAddress remote = job->all_gather(region->remote())[1];
 
   if (job->rank() == 1) {

@@ -15,7 +15,8 @@ using namespace scenario;
 //         region_freed_early  the same, but they are older than the region
 //         collective          as `freed`, and an all-reduce is under way in one of the vectors
 //         lent                as `freed`, and a send has matched while rank 0 is stopped
-//         needed              they are never freed, and the handler then waits for its receives and for rank 0
+//         needed              they are never freed, the region owns its memory, and the handler waits for its receives
+//                             and for rank 0
 //         needed_by_sleeper   the same, but it first sleeps on the queue's descriptor
 // CALLER  main, signal        `exit` is called by the main thread, or by a signal handler
 //         worker, stranger    it is called by another thread, which has or has never called the library
@@ -116,7 +117,9 @@ SENNIT_PROGRAM(slow_exit) {
   job = new Job(Job::join());
   if (kind.starts_with("needed")) needed = memory = new Memory;
   if (kind == "region_freed_early") memory = &memory_after_handler();
-  const auto* region = new MemoryRegion(job->domain(), (memory ? memory : new Memory)->table);
+  const auto* region = new MemoryRegion(needed ? job->domain().allocate(std::span(needed->table).size_bytes())
+                                               : MemoryRegion(job->domain(), (memory ? memory : new Memory)->table));
+  if (needed) std::ranges::copy(needed->table, region->as<std::uint64_t>().begin());
   if (memory == nullptr) memory = &memory_after_handler();
   const RemoteAddress remote = job->all_gather(region->remote())[1];
   Endpoint& endpoint = job->endpoint();
@@ -161,8 +164,9 @@ SENNIT_PROGRAM(slow_exit) {
 }
 }  // namespace slow_exit
 
-// needy_handler CASE. Rank 1 exits, and frees nothing. Its exit handler still needs rank 0, which acts after half of
-// the peer timeout, or later.
+// needy_handler CASE [lent]. Rank 1 exits, and frees nothing. Its exit handler still needs rank 0, which acts after
+// half of the peer timeout, or later. With `lent` the region of the data does not own its memory, so that the exit
+// closes it, and the handler waits in the library at once.
 //
 // joins      the handler joins a thread that has long been waiting for a message
 // elsewhere  it waits in a barrier, before which rank 0 reads a region and fills a receive of another domain
@@ -172,13 +176,10 @@ SENNIT_PROGRAM(slow_exit) {
 // fence      the same, with a fenced message as the flag
 // late_fence the same, and that is posted when the write has long been answered
 namespace needy_handler {
-struct Shared {
-  std::uint64_t data = 0, flag = 0;
-};
-
 static std::string kind;
 static Job* job;
-static Shared shared;
+static bool is_lent;
+static std::uint64_t lent_word, *data_word = &lent_word, *flag_word;
 static std::uint64_t message;
 static Request* receive;
 static std::thread* worker;
@@ -194,9 +195,9 @@ static void handle_exit() {
     verdict(std::clock() - before < CLOCKS_PER_SEC / 10, "the processor time of two idle seconds");
   }
   if (kind == "flag" || kind.ends_with("fence")) {
-    sleep(7);
-    const bool flagged = receive->wait(4s).status.ok() || shared.flag != 0;
-    return verdict(!flagged || shared.data == 7, flagged ? "the flag has come" : "no flag has come");
+    if (!is_lent) sleep(7);
+    const bool flagged = receive->wait(is_lent ? 11s : 4s).status.ok() || *flag_word != 0;
+    return verdict(!flagged || *data_word == 7, flagged ? "the flag has come" : "no flag has come");
   }
   const Completion received = receive->wait(5s);
   verdict(received.status.ok() && message == 7, received.describe().c_str());
@@ -205,6 +206,7 @@ static void handle_exit() {
 SENNIT_PROGRAM(needy_handler) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   kind = argv[1];
+  is_lent = argc > 2;
   job = new Job(Job::join());
   const auto other = Peer(1 - job->rank());
   Domain* domain = &job->domain();
@@ -215,7 +217,12 @@ SENNIT_PROGRAM(needy_handler) {
     endpoint = new Endpoint(*domain, peers, *new CompletionQueue(*domain));
     for (const Address& address : job->all_gather(endpoint->address())) peers.insert(address);
   }
-  RemoteAddress remote = job->all_gather((new MemoryRegion(*domain, bytes_of(shared)))->remote())[1];
+  const auto& of_data =
+      *new MemoryRegion(is_lent ? MemoryRegion(*domain, bytes_of(lent_word)) : domain->allocate(sizeof lent_word));
+  const auto& of_flag = *new MemoryRegion(domain->allocate(sizeof *flag_word));
+  if (!is_lent) data_word = of_data.as<std::uint64_t>().data();
+  flag_word = of_flag.as<std::uint64_t>().data();
+  const RemoteAddress remote = job->all_gather(of_data.remote())[1], flag = job->all_gather(of_flag.remote())[1];
   if (job->rank() == 1) receive = new Request(endpoint->async_receive(other, 1, bytes_of(message)));
   job->barrier();
 
@@ -231,14 +238,13 @@ SENNIT_PROGRAM(needy_handler) {
   sleep(6);
   if (kind == "flag" || kind.ends_with("fence")) {
     Request data = endpoint->async_write(other, remote, bytes_of(seven));
-    remote.offset += offsetof(Shared, flag);
     if (kind != "fence") sleep(3);
-    if (kind == "flag") return endpoint->async_write(other, remote, bytes_of(seven)).wait(), 0;
+    if (kind == "flag") return endpoint->async_write(other, flag, bytes_of(seven)).wait(), 0;
     return endpoint->async_send(other, 1, bytes_of(seven), {.fence = true}).wait(), 0;
   }
   if (kind == "closed") return endpoint->inject(other, 1, bytes_of(seven)).check(), endpoint->close(), 0;
   if (kind == "elsewhere")
-    verdict(endpoint->async_read(other, remote, bytes_of(shared)).wait().status.ok(), "the read");
+    verdict(endpoint->async_read(other, remote, bytes_of(lent_word)).wait().status.ok(), "the read");
   verdict(endpoint->async_send(other, 1, bytes_of(seven)).wait(15s).status.ok(), "the send");
   if (kind == "elsewhere") job->barrier();
   return 0;

@@ -3,7 +3,7 @@
 
 static const std::vector<std::string> kProviders{"shm,udp", "udp"};
 static const std::string kNeedyHandler = R"sh(
-  trial() { must pair 50 --providers $1 -- needy_handler $2; has + ^right; has 0 WRONG; }
+  trial() { must pair 50 --providers $1 -- needy_handler "${@:2}"; has + ^right; has 0 WRONG; }
 )sh";
 
 static const sennit::test::Scenarios kTable{
@@ -16,10 +16,11 @@ static const sennit::test::Scenarios kTable{
     // A message that has come during a slow exit is received, although its sender has closed since.
     {.name = "slow_exit_loses_parked_message", .cases = kProviders, .script = kNeedyHandler + "trial $1 closed"},
 
-    // If a slow exit has refused a write, nothing that is ordered after it arrives.
+    // If a slow exit, or a region that an exit has closed, has refused a write, nothing that is ordered after it
+    // arrives.
     {.name = "slow_exit_takes_flag_without_data",
      .cases = kProviders,
-     .script = kNeedyHandler + "together trial $1' '{flag,fence,late_fence}"},
+     .script = kNeedyHandler + "together trial $1' '{flag,fence,late_fence}{,' lent'}"},
 
     // What an exit has freed is not served, however long its handlers take and whoever calls `exit`. A slow handler
     // that still needs its receives and regions has them.

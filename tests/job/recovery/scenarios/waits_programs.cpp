@@ -72,18 +72,22 @@ SENNIT_PROGRAM(stopped_waiter) {
   return job.endpoint().async_read(Peer(1), source, bytes_of(value)).wait().status.ok() ? 0 : 1;
 }
 
-// dead_memory heap|stack|libc. Rank 1 has lent memory that is gone during its exit, and rank 0 reads it then.
+// dead_memory heap|stack|libc. Rank 0 reads a region of rank 1 during its exit. With `heap` that is lent memory, which
+// a handler has freed. The other two are exits of which the library does not know yet, and the region owns its memory.
 SENNIT_PROGRAM(dead_memory) {
   static Job& job = *new Job(Job::join());
   static const bool is_heap = std::string(argv[1]) == "heap";
   static auto* const heap = new std::array<long, 8>{};
-  std::array<long, 8> stack{};
-  static const MemoryRegion& region = *new MemoryRegion(job.domain(), is_heap ? *heap : stack);
+  std::array<long, 8> got{};
+  static MemoryRegion& region =
+      *new MemoryRegion(is_heap ? MemoryRegion(job.domain(), *heap) : job.domain().allocate(sizeof got));
+  if (!is_heap) std::ranges::fill(region.as<long>(), 42);
   const RemoteAddress source = job.all_gather(region.remote())[1];
   if (job.rank() == 0) {
     await_file("gone");
-    const Status status = job.endpoint().async_read(Peer(1), source, stack).wait().status;
-    return std::ofstream("read").close(), status.ok() ? 1 : 0;
+    const Status status = job.endpoint().async_read(Peer(1), source, got).wait().status;
+    return std::ofstream("read").close(),
+           (is_heap ? status == Errc::revoked : !status.ok() || got.back() == 42) ? 0 : 1;
   }
   static constexpr auto linger = [] {
     delete heap;
