@@ -6,6 +6,9 @@
 
 **Fix.** The compiled back end reads the prefixes, and the ranks compare them through the job.
 
-**What is left.** PyTorch 1.13 has no compiled back end. There a rank could learn its prefix only from the store, which is what cannot be trusted. Refusing every prefix would refuse each unnamed job under torchrun. A prefix that the program's own class of store adds is not seen either.
+PyTorch 1.13 has no compiled back end. There a rank could learn its prefix only from the store, which is what cannot be trusted. So without that back end, a job whose program puts anything before its `TCPStore` needs `SENNIT_JOB_NAME`.
+To demand a name of every job there, as an independent study of 9eaccee6 by a model proposed, would also have refused each unnamed job under torchrun. But a store that torch makes from `env://` or `tcp://` has the same prefixes in every job, so no prefix can be swapped.
 
-**Test.** The scenario of this name, and the expected failure `torch_1_overheard_stores_mix`.
+**What is left.** With the compiled back end, a prefix that the program's own class of store adds is not seen. SECURITY.md says so.
+
+**Tests.** The scenario of this name, and `torch_1_overheard_stores_mix`.

@@ -16,6 +16,7 @@ import torch.distributed as dist
 import sennit.torch
 
 TMP, TIMEOUT, STRANGER = os.environ["tmp"], datetime.timedelta(seconds=40), 64001
+READS_PREFIXES = sennit.torch._extension.HAS_BACKENDS
 libc, NETWORK, MOUNTS = ctypes.CDLL(None), 0x40000000, 0x20000
 
 

@@ -6,11 +6,16 @@ from collections.abc import Callable
 from typing import Any
 
 import torch.distributed as dist
-from forked import TMP, Opaque, Wrapped, expect, file, finish, mount, sh, tcp
+from forked import READS_PREFIXES, TMP, Opaque, Wrapped, expect, file, finish, mount, sh, tcp
 
 
 def joins(*given: Any, **more: Any) -> None:
     expect("joined", *given, **more)
+
+
+def joins_behind_prefix(what: str, hosts: list[int], *given: Any, **more: Any) -> None:
+    """The job needs a name unless its ranks can read their prefixes."""
+    joins(what, hosts, *given, names=() if READS_PREFIXES else "a" * len(hosts), **more)
 
 
 def urls(*each: str) -> Callable[[int], str]:
@@ -38,7 +43,7 @@ names = (
     "10.201.0.77",
 )
 joins("names of one machine", [0, 0, 0, 0, 0, 1, 1, 1], urls(*(f"tcp://{name}:29601" for name in names)))
-joins(
+joins_behind_prefix(
     "IPv6",
     [0, 0, 1, 1],
     lambda rank: dist.PrefixStore(
@@ -46,20 +51,20 @@ joins(
     ),
 )
 joins("an address that is translated", [0, 1], lambda _: "tcp://10.201.0.99:29603")
-joins(
+joins_behind_prefix(
     "the same, for a server in another process",
     [0, 1],
     lambda _: dist.PrefixStore("a", tcp("10.201.0.99", 29611)),
     beside=(0, serve(29611)),
 )
-joins(
+joins_behind_prefix(
     "a wrapper",
     [0, 1],
     lambda rank: dist.PrefixStore(
         "a", globals().setdefault("kept", Wrapped(dist.PrefixStore("b", tcp("10.201.0.1", 29604, rank == 0))))
     ),
 )
-joins(
+joins_behind_prefix(
     "a server beside rank 1",
     [0, 1],
     lambda _: dist.PrefixStore("a", tcp("10.201.0.2", 29605)),

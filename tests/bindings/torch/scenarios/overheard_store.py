@@ -1,11 +1,12 @@
 """overheard_store.py JOB: rank 0 is of job B, and all that it writes to their store is also copied to job A's
-prefix, as by somebody who overhears it. Rank 1 is of that job, and may join only if that is B."""
+prefix, as by somebody who overhears it. Rank 1 is of that job, and may join only if that is B and the ranks can
+show it."""
 
 import sys
 from typing import Any
 
 import torch.distributed as dist
-from forked import Wrapped, expect, finish, tcp
+from forked import READS_PREFIXES, Wrapped, expect, finish, tcp
 
 
 class Overheard(Wrapped):
@@ -26,5 +27,6 @@ def store_of(rank: int) -> dist.Store:
     return dist.PrefixStore(f"job-{jobs[rank]}", stores[0])
 
 
-expect("joined" if jobs[1] == "B" else "refused", f"job {jobs[1]}", [0, 1], store_of)
+expect("joined" if jobs[1] == "B" and READS_PREFIXES else "refused", f"job {jobs[1]}", [0, 1], store_of)
+expect("joined" if jobs[1] == "B" else "refused", f"job {jobs[1]}, named", [0, 1], store_of, jobs)
 finish()

@@ -3,8 +3,8 @@
 
 namespace sennit::test {
 
-static Scenario overheard(const char* name, const char* version, const char* open = "") {
-  return {.name = name, .versions = {version}, .open = open, .script = R"sh(
+static Scenario overheard(const char* name, const char* version) {
+  return {.name = name, .versions = {version}, .script = R"sh(
     . "$here/torch.sh"
     lab 2 clean
     control "$python" "$here/overheard_store.py" B
@@ -131,14 +131,14 @@ static const Scenarios kTable{
     )sh"},
 
     // The jobs share a store under different prefixes, or keep their stores in folders that the stranger controls.
-    {.name = "torch_shared_stores_mix", .seconds = 15, .script = R"sh(
+    {.name = "torch_shared_stores_mix", .versions = {kDebian, kLatestTorch}, .seconds = 15, .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       "$python" "$here/shared_stores.py"
     )sh"},
 
     // The stranger swaps a rank's prefix although a rank vouches for the server.
-    {.name = "torch_prefix_check_bypassed", .seconds = 10, .script = R"sh(
+    {.name = "torch_prefix_check_bypassed", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       control netlab on 0 sysctl -qw net.ipv6.conf.all.disable_ipv6=0
@@ -146,7 +146,7 @@ static const Scenarios kTable{
     )sh"},
 
     overheard("torch_overheard_stores_mix", kLatestTorch),
-    overheard("torch_1_overheard_stores_mix", kDebian, "Without the compiled back end, a store's prefix is not seen"),
+    overheard("torch_1_overheard_stores_mix", kDebian),
 
     // Honest ranks know their store by different names. Only behind a forwarded port do they need a name for the job.
     {.name = "torch_refuses_own_store", .versions = {kDebian, kLatestTorch}, .seconds = 40, .script = R"sh(
