@@ -51,6 +51,11 @@ void show_once(std::string_view text) {
   if (!shown.test_and_set()) std::fprintf(stderr, "%s: %.*s\n", kName, static_cast<int>(text.size()), text.data());
 }
 
+void refuse_aloud(int code, const char* reason) {
+  show_once(reason);
+  refuse(code, reason);
+}
+
 bool is_on(const Switch& which) {
   int on = 0;
   fi_param_get(&provider, which.name, &on);
@@ -61,11 +66,8 @@ bool buffers_sends() {
   char* value = nullptr;
   fi_param_get(&provider, kCompletion.name, static_cast<void*>(&value));
   const std::string_view level = value != nullptr && *value != 0 ? value : "delivery";
-  if (level != "delivery" && level != "inject") {
-    constexpr char kRemedy[] = "FI_SENNIT_COMPLETION must be 'delivery' or 'inject'";
-    show_once(kRemedy);
-    refuse(FI_EINVAL, kRemedy);
-  }
+  if (level != "delivery" && level != "inject")
+    refuse_aloud(FI_EINVAL, "FI_SENNIT_COMPLETION must be 'delivery' or 'inject'");
   return level == "inject";
 }
 

@@ -15,6 +15,8 @@ void log(fi_log_level level, std::string_view text);
 
 /// For what would otherwise end a program without a word: the first such text of a process goes to standard error.
 void show_once(std::string_view text);
+/// As `refuse`, and shows the reason as `show_once` does.
+[[noreturn]] void refuse_aloud(int code, const char* reason);
 
 /// One of the `FI_SENNIT_*` variables, which `fi_info -e` lists.
 struct Switch {

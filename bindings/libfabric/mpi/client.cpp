@@ -27,23 +27,6 @@ bool is_in_mpi(void* code) {
   return dladdr(code, &found) != 0 && found.dli_fname != nullptr && is_of_mpi(found.dli_fname);
 }
 
-/// Whether the program itself has the names of MPICH's settings for libfabric, as have the MPIs that derive from that.
-bool has_mpich_linked_in() {
-  const auto search_in = [](dl_phdr_info* program, std::size_t, void* found) {
-    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
-      constexpr char kPrefix[] = "MPIR_CVAR_CH4_OFI_";
-      if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
-      const auto* const bytes = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
-      for (std::size_t at = 0; at + sizeof kPrefix <= segment.p_filesz; ++at)
-        *static_cast<bool*>(found) |= starts_with(bytes + at, kPrefix);
-    }
-    return 1;  // The program comes first.
-  };
-  bool found = false;
-  dl_iterate_phdr(search_in, &found);
-  return found;
-}
-
 }  // namespace
 
 std::vector<std::string> libraries_of_mpi() {
@@ -80,9 +63,26 @@ __attribute__((no_sanitize("address", "thread"))) bool starts_with(const volatil
   return *text == 0;
 }
 
+bool has_mpich_linked_in() {
+  if (!libraries_of_mpi().empty()) return false;
+  const auto search_in = [](dl_phdr_info* program, std::size_t, void* found) {
+    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      constexpr char kPrefix[] = "MPIR_CVAR_CH4_OFI_";
+      if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
+      const auto* const bytes = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
+      for (std::size_t at = 0; at + sizeof kPrefix <= segment.p_filesz; ++at)
+        *static_cast<bool*>(found) |= starts_with(bytes + at, kPrefix);
+    }
+    return 1;  // The program comes first.
+  };
+  bool found = false;
+  dl_iterate_phdr(search_in, &found);
+  return found;
+}
+
 bool is_called_by_mpi() {
   if (std::ranges::any_of(callers(), is_in_mpi)) return true;
-  return libraries_of_mpi().empty() && (is_on(kMpi) || has_mpich_linked_in());
+  return (libraries_of_mpi().empty() && is_on(kMpi)) || has_mpich_linked_in();
 }
 
 bool is_of_blocking_call(const void* context) {

@@ -12,6 +12,10 @@ namespace sennit::plugin {
 /// unless MPI is linked statically. Then MPICH is known by its data, and others by FI_SENNIT_MPI.
 bool is_called_by_mpi();
 
+/// Whether the program has no shared MPI, and itself has the names of MPICH's settings for libfabric, as have the MPIs
+/// that derive from that.
+bool has_mpich_linked_in();
+
 /// Whether an operation with this context must end before the MPI call that posts it returns, so that the program
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
 bool is_of_blocking_call(const void* context);

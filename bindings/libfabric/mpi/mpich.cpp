@@ -1,6 +1,7 @@
 #include "bindings/libfabric/mpi/mpich.hpp"
 
 #include <link.h>
+#include <rdma/fi_errno.h>
 
 #include <cstdint>
 #include <cstdlib>
@@ -8,6 +9,7 @@
 
 #include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/mpi/imports.hpp"
+#include "bindings/libfabric/provider.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -187,6 +189,12 @@ void repair() {
 }  // namespace
 
 void configure_mpich() {
+  if (has_mpich_linked_in()) {
+    refuse_aloud(
+        FI_ENOSYS,
+        "MPICH gives wrong answers unless the plug-in replaces some of its calls, which it cannot in a static MPICH. "
+        "Link the program with the shared libmpi.");
+  }
   if (find_in_mpi("PMPI_T_cvar_get_index") == nullptr) return;
   if (find_in_mpi("MPIR_Dup_fn") != nullptr) {
     repair<OwnAbi>();

@@ -3,7 +3,7 @@
 
 namespace sennit::plugin {
 
-/// Call when an MPI opens a domain. It does nothing unless that is a shared MPICH.
+/// Call when an MPI opens a domain. It does nothing unless that is MPICH, and refuses a static one.
 void configure_mpich();
 
 }  // namespace sennit::plugin

@@ -55,10 +55,7 @@ void repair(const Version& version, bool has_mtl) {
       "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
       "with the shared libmpi.";
   void** const messages = find_pml("ompi_pml_cm", version);
-  if ((messages == nullptr && has_mtl) || !repair_local_copies()) {
-    show_once(kOutOfReach);
-    refuse(FI_ENOSYS, kOutOfReach);
-  }
+  if ((messages == nullptr && has_mtl) || !repair_local_copies()) refuse_aloud(FI_ENOSYS, kOutOfReach);
   if (messages != nullptr && !is_repaired(messages)) {
     for (const Repair& each : kRepairsOfPmlCm) {
       if (each.versions.contain(version)) each.apply(messages);
@@ -131,8 +128,7 @@ std::optional<Version> prepare_open_mpi() {
     constexpr char kUnknown[] =
         "Open MPI gives wrong answers unless the plug-in repairs some of its calls, which it can do only in versions 4 "
         "and 5.0. Use one of those, or MPICH.";
-    show_once(kUnknown);
-    refuse(FI_ENOSYS, kUnknown);
+    refuse_aloud(FI_ENOSYS, kUnknown);
   }
   // Version 5 looks a peer up at its first use, which waits for ever if its machine is lost. Under ULFM, a majority
   // must also be one of all ranks, and not of those that this one talks to. In version 4 the plug-in answers some

@@ -40,7 +40,11 @@ static const sennit::test::Scenarios kTable{
      .cases = {"unnoticed", "noticed"},
      .script = "py 100 floating_address.py $1"},
 
-    {.name = "old_lifes_message_arrives_after_restart",
-     .open = "a receiver that does not yet know of a restart delivers the old life's waiting message",
-     .script = "py 60 unmet_successor.py"},
+    // A limit: the old life's waiting message is dropped at the first sign of its end, and cannot be sooner.
+    {.name = "old_lifes_message_arrives_after_restart", .script = "py 60 unmet_successor.py"},
+
+    // A limit: a machine whose clocks all stood still may take an old packet. It takes none twice, and goes on.
+    {.name = "stopped_clocks_hide_old_packet",
+     .seconds = 15,
+     .script = "SENNIT_INTERFACE=lo SENNIT_PROVIDERS=udp timeout 100 suspended before all-clocks"},
 };

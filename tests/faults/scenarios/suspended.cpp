@@ -1,6 +1,7 @@
 // The receiver is stopped for longer than the peer timeout, and finds afterwards that its monotonic clock has stood
 // still, as on a machine that was suspended. The kernel stamps the sender's packet `before` that or, as if it had
-// waited in the adapter or the hypervisor, `after` the clock has stopped. A second argument stops the wall clock too.
+// waited in the adapter or the hypervisor, `after` the clock has stopped. A second argument stops the wall clock too,
+// and the old packet may then be taken, but only once.
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -13,7 +14,7 @@ constexpr int kSecondsAsleep = 10;
 
 struct Shared {
   Address receiver;
-  std::atomic<int> listening, go, posted, received, seconds_lost;
+  std::atomic<int> listening, go, posted, confirmed, received, seconds_lost;
 };
 Shared* shared;
 bool is_receiver = false, stops_all_clocks = false;
@@ -58,7 +59,7 @@ int main(int, char** argv) {
   const pid_t receiver = start([](AddressVector&, CompletionQueue& queue, Endpoint& endpoint) {
     is_receiver = true;
     shared->receiver = endpoint.address();
-    for (int i = 0; i < 2; ++i) endpoint.receive(kAnyPeer, 0, {}).check();
+    for (int i = 0; i < 4; ++i) endpoint.receive(kAnyPeer, 0, {}).check();
     shared->listening = 1;
     while (true) {
       if (const auto done = queue.next(1h); done && done->status.ok()) ++shared->received;
@@ -73,8 +74,9 @@ int main(int, char** argv) {
     do {
       endpoint.send(peer, 0, {}).check();
       queue.next(100ms);
-      shared->posted = 1;
+      ++shared->posted;
     } while (!queue.next(20s).value().status.ok());
+    shared->confirmed = 1;
   });
   if (!reaches(shared->received, 1)) return 2;
   std::this_thread::sleep_for(500ms);
@@ -91,8 +93,8 @@ int main(int, char** argv) {
   if (Clock::now() - sent < 8600ms) std::this_thread::sleep_until(sent + 8600ms);
   shared->seconds_lost = kSecondsAsleep;
   kill(receiver, SIGCONT);
-  if (reaches(shared->received, 2, 2)) return puts("an old packet was taken"), 1;
+  if (reaches(shared->received, 2, 2) && !stops_all_clocks) return puts("an old packet was taken"), 1;
   kill(sender, SIGCONT);
-  if (!reaches(shared->received, 2)) return puts("the sender was shut out"), 1;
-  puts("refused");
+  if (!reaches(shared->confirmed, 1) || !reaches(shared->received, 2)) return puts("the sender was shut out"), 1;
+  if (reaches(shared->received, shared->posted + 2, 1)) return puts("a message was taken twice"), 1;
 }

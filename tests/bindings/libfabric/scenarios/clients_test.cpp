@@ -11,12 +11,12 @@ static const Scenarios kTable{
       control each trial "1000 1000" "3000 20000"
       trial 3000 1000
     )sh"},
-    {.name = "static_mpich_goes_on", .seconds = 10, .script = R"sh(
+    {.name = "static_mpich_is_refused", .script = R"sh(
       . "$here/mpi.sh"
       compile_client static_mpich -s
       logged timeout 60 $program
-      is $? 1
-      has + "past a lost message"
+      is $? 2
+      has 1 "static MPICH. Link the program with the shared libmpi"
     )sh"},
     // Open MPI 5's installation brings today's libfabric.
     {.name = "libfabric_manual_rules", .versions = {kDebian, kOpenMpi5}, .script = R"sh(

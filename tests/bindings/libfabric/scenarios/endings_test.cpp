@@ -182,11 +182,9 @@ static const Scenarios kTable{
       [[ $1 == reaper ]] || wrapper="unshare --pid --fork --mount-proc"
       compile late_results
       export OMPI_MCA_mpi_yield_when_idle=1
-      over_tcp="mpirun --mca pml ob1 --mca btl tcp,self"
-      [[ $version != MPICH ]] || over_tcp="FI_PROVIDER=tcp MPIR_CVAR_CH4_NETMOD=ofi mpirun"
       lab 2
       trial() { passes ^saved across 15 h0,h1 -np 2 "$@" $program 0; has 2 ^saved; }
-      mpirun="env -u FI_PROVIDER_PATH $over_tcp" control trial $wrapper
+      control without_sennit trial $wrapper
       control trial env
       trial $wrapper
     )sh"},

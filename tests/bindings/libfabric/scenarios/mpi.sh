@@ -38,6 +38,13 @@ across() {
     timeout -k 3 "$1" ${mpirun:-"$sennit" mpirun} "${flags[@]}" "${@:3}"
 }
 
+# without_sennit COMMAND...: the jobs that the command starts by `across` run over TCP.
+without_sennit() {
+  local over_tcp="mpirun --mca pml ob1 --mca btl tcp,self"
+  [[ $version != MPICH ]] || over_tcp="FI_PROVIDER=tcp MPIR_CVAR_CH4_NETMOD=ofi mpirun"
+  mpirun="env -u FI_PROVIDER_PATH $over_tcp" "$@"
+}
+
 # prints GLOB COMMAND...: a verdict on all that the command writes.
 prints() { is "$("${@:2}" 2>&1)" "$1"; }
 # says PATTERN COMMAND...: a verdict that a line of its output matches. `passes` also needs it to succeed.

@@ -210,19 +210,18 @@ static const Scenarios kTable{
       control passes '^0 wrong' yielding 120 $1 $program $2 $3 plain
       passes '^0 wrong' yielding 120 $1 $program $2 $3
     )sh"},
+    // A limit: the count 0 is safe, and an empty datatype is not, even without Sennit.
     // Each MPI gets the call in which it gives a wrong answer, and does not hang or abort.
     {.name = "mpi_empty_datatype_spoils_next_collective",
      .versions = {kDebian, kOpenMpi5, kMpich},
      .cores = 2,
-     .open = "A collective takes the empty message of the one before it",
      .script = R"sh(
       . "$here/mpi.sh"
       compile empty_type
       lab 2
       [[ $version == MPICH ]] && call=scatterv || call=scatter
-      trial() { passes ^RIGHT across 30 h0,h1 -np 2 $program $call $1; }
-      control trial plain
-      trial
+      passes ^RIGHT across 30 h0,h1 -np 2 $program $call plain
+      without_sennit says ^WRONG across 30 h0,h1 -np 2 $program $call
     )sh"},
     {.name = "mpich_isendrecv_replace_gives_wrong_data",
      .cases = {"mpicc", "mpicc_abi"},
@@ -237,24 +236,18 @@ static const Scenarios kTable{
       control trial 30 replace 4 plain
       each trial "20 replace 4" "20 replace_c 300000"
     )sh"},
-    {.name = "mpich_early_address_misses_repair",
-     .versions = {kMpich},
-     .cores = 2,
-     .open = "An address that dlsym gave before MPI_Init leads to MPICH's own call",
-     .script = R"sh(
+    // A limit: an address that `dlsym` gave before MPI_Init leads to MPICH's own call, which is wrong without Sennit
+    // too. A later one leads to the repaired call.
+    {.name = "mpich_early_address_misses_repair", .versions = {kMpich}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       lab 2
-      trial() { passes '^0 wrong' across 30 h0,h1 -np 2 $program replace 4; }
-      compile mixed_types
-      control trial
-      cat >early.h <<<'
+      cat >late.h <<<'
         #include <dlfcn.h>
         #include <mpi.h>
-        static __typeof__(&MPI_Isendrecv_replace) early;
-        __attribute__((constructor)) static void look_up(void) { early = dlsym(dlopen(0, RTLD_NOW), "MPI_Isendrecv_replace"); }
-        #define MPI_Isendrecv_replace early'
-      compile mixed_types -include early.h -ldl
-      trial
+        #define MPI_Isendrecv_replace ((__typeof__(&PMPI_Isendrecv_replace))dlsym(dlopen(0, RTLD_NOW), "MPI_Isendrecv_replace"))'
+      compile mixed_types -include late.h -ldl
+      passes '^0 wrong' across 30 h0,h1 -np 2 $program replace 4
+      without_sennit says '^[1-9][0-9]* wrong' across 30 h0,h1 -np 2 $program replace 4
     )sh"},
     {.name = "mpich_isendrecv_replace_sends_freed_copy",
      .cases = {"mpicc", "mpicc_abi"},
@@ -285,14 +278,14 @@ static const Scenarios kTable{
       lab 2
       holds "$(across 60 h0,h1 -np 2 $program single)" '<' 40
     )sh"},
-    {.name = "mpi_small_send_succeeds_unreceived",
-     .open = "MPI_Send succeeds, and its message is never received",
-     .script = R"sh(
+    // A limit: a small MPI_Send succeeds unreceived, without Sennit too. A large one and an MPI_Ssend do not.
+    {.name = "mpi_small_send_succeeds_unreceived", .script = R"sh(
       . "$here/mpi.sh"
       compile unmatched_send
-      trial() { control says ^sending yielding 60 2 $program crash $1; has 0 ^succeeded; }
-      control trial 32000
-      trial 8
+      trial() { control says ^sending yielding 60 2 $program $1 $2; has 0 ^succeeded; }
+      each trial "crash 32000" "ssend 8"
+      lab 2
+      without_sennit says ^succeeded across 30 h0,h1 -np 2 $program crash 8
     )sh"},
     {.name = "mpi_wait_before_receive_hangs",
      .seconds = 20,

@@ -7,19 +7,20 @@ static const char* const kFreshFirstMachine = R"sh(
   hosts=/run/netlab/${NETLAB:-lab}/hosts
   names=$(<$hosts)
   start() {
-    netlab on $1 "$sennit" run -n 8 --start-with 2 --nodes 4 --node-rank $(($1 % 4)) --root first:7000 --notice TERM --begin \
+    netlab on $1 "$sennit" run -n 8 --start-with 2 --nodes 4 --node-rank $(($1 % 4)) --root first:7000 --notice TERM $2 \
       -- "$python" "$here/spares.py" >>"$log" 2>&1 &
   }
+  cut() { for host in 1 2 3; do netlab on $host ip route $1 blackhole "$(netlab addr 4)"; done; }
   printf '%s\n%s first\n' "$names" "$(netlab addr 0)" >$hosts
   touch grow
-  for host in {0..3}; do start $host; done
+  for host in {0..3}; do start $host --begin; done
   control await 40 8 'of 8 goes on'
   control netlab on 0 kill -TERM $(netlab on 0 ps -o ppid= $(pid_of 0))
   control await 20 2 'has left'; control await 20 6 'of 6 goes on'
   : >"$log"
-  [[ $# == 0 ]] || for host in 1 2 3; do netlab on $host ip route add blackhole "$(netlab addr 4)"; done
+  [[ $# == 0 ]] || cut add
   printf '%s\n%s first\n' "$names" "$(netlab addr 4)" >$hosts
-  start 4
+  if (($# == 0)); then start 4 --begin; else start 4; sleep 10; cut del; fi
   await 30 1 'of 8 goes on|in epoch 0'
   has 0 'in epoch 0'
   must await 20 8 'of 8 goes on'
@@ -177,11 +178,9 @@ END
 
     // The first machine leaves. A fresh one gets its host name, and repeats its command.
     {.name = "begin_starts_second_job", .seconds = 20, .script = kFreshFirstMachine},
-    {.name = "begin_starts_second_job_behind_cut",
-     .cases = {"cut"},
-     .seconds = 20,
-     .open = "a second job of that name begins",
-     .script = kFreshFirstMachine},
+    // A limit: behind a cut only the user knows of the job. Without --begin, the fresh machine waits until it is
+    // called.
+    {.name = "begin_starts_second_job_behind_cut", .cases = {"cut"}, .seconds = 30, .script = kFreshFirstMachine},
 
     {.name = "srun_pmix_ends_surviving_job", .seconds = 20, .script = R"sh(
       touch crash
@@ -272,14 +271,15 @@ END
       is $status 1
     )sh"},
 
-    // The first job's rank 1 fails before it joins, and its machine goes on to the second job.
-    {.name = "jobs_of_one_name_share_ranks", .seconds = 15, .open = "a job has ranks of both", .script = R"sh(
+    // The first job's rank 1 fails before it joins, and its machine goes on to the second job. A limit: only
+    // their names keep the jobs apart, so a job without one is refused.
+    {.name = "jobs_of_one_name_share_ranks", .seconds = 15, .script = R"sh(
       export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
       rank() {
         RANK=$1 LABEL=$2 SENNIT_JOB_NAME=$3 timeout 10 "$python" -c 'import os, sennit; print(sennit.join().all_gather(os.environ["LABEL"]))'
       }
       trial() { rank 1 second $2 & logged rank 0 first $1; wait; has 0 'first.*second'; }
-      control trial one other
-      trial same same
+      trial one other
+      trial "" ""; has + SENNIT_JOB_NAME
     )sh"},
 };

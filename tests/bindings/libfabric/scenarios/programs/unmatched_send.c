@@ -27,7 +27,8 @@ int main(int argc, char** argv) {
       MPI_Barrier(MPI_COMM_WORLD);
     } else if (!strcmp(way, "mrecv")) {
       MPI_Ssend(data, bytes, MPI_CHAR, 1, 0, MPI_COMM_WORLD);
-    } else if (MPI_Send(data, bytes, MPI_CHAR, 1, 0, MPI_COMM_WORLD) == MPI_SUCCESS) {
+    } else if ((strcmp(way, "ssend") ? MPI_Send : MPI_Ssend)(data, bytes, MPI_CHAR, 1, 0, MPI_COMM_WORLD) ==
+               MPI_SUCCESS) {
       fputs("succeeded\n", stderr);
     }
     fputs("returned\n", stderr);
