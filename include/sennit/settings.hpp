@@ -30,20 +30,6 @@ struct PortRange {
   constexpr bool contains(std::uint16_t port) const { return !empty() && first <= port && port <= last; }
 };
 
-/// A switch that is used like a `bool`, and that remembers whether somebody has set it.
-class OnByDefault {
- public:
-  constexpr OnByDefault() = default;
-  constexpr OnByDefault(bool on) : is_on_(on), is_demanded_(on) {}  // NOLINT(*-explicit-*)
-
-  constexpr operator bool() const { return is_on_; }  // NOLINT(*-explicit-*)
-  /// Whether it was turned on, and not just left so.
-  constexpr bool is_demanded() const { return is_demanded_; }
-
- private:
-  bool is_on_ = true, is_demanded_ = false;
-};
-
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   /// The providers that may be used, with commas: `shm`, and at most one of `udp`, `tcp` and `direct`.
@@ -59,9 +45,8 @@ struct SENNIT_API Settings {
   PortRange port_range;    ///< Where free ports are taken from. `SENNIT_PORT=20000-20099` sets this, and not `port`.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
   /// Whether every packet is encrypted with AES-GCM. Both ends must agree. Turn it off only if the machines and the
-  /// network are all your own: docs/performance.md has what that gains. If it is set to true, and not just left so, the
-  /// job also relies on no key that mpirun has sent in the clear. See SECURITY.md.
-  OnByDefault encrypt{};
+  /// network are all your own: docs/performance.md has what that gains. See SECURITY.md.
+  bool encrypt = true;
   /// The silence after which a peer is given up. The default outlasts a pause of 5 s, and reports a death within 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 

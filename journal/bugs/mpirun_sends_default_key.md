@@ -20,7 +20,6 @@ A rank whose own file gives another key announces a public key on its standard e
 
 **Cost.** The command makes the key file if there is none. A rank that lacks the file must be within reach of the command's machine, and have its standard error forwarded. Otherwise it warns after 5 s, and fails after 2 minutes. A lost answer costs a second.
 
-**What is left.** `SENNIT_KEY` is still passed on, since the ranks are promised every variable and their scripts may hand it to others (`mpirun_sends_chosen_key`, an expected failure). Under plain `mpirun` and `srun` no process of ours runs before the launch.
-Slurm's default is the key file, which is never sent, but it sends a `SENNIT_KEY` before the library is even loaded.
+**Later.** `SENNIT_KEY` was still passed on, and plain `mpirun` and `srun` still gave keys away. [That has been fixed too](../no-key-in-the-clear.md).
 
-**Tests.** The scenario of this name, whose stranger is a process outside the job. `mpirun_hands_key_out_unread` records the link, `mpirun_hands_key_out` has spawned ranks, scripts, a firewall and TCP on each MPI, and `mpirun_says_that_key_is_blocked` has the warning.
+**Tests.** The scenario of this name, whose stranger is a process outside the job, and `mpirun_sends_chosen_key`. `mpirun_hands_key_out_unread` records the link, `mpirun_hands_key_out` has spawned ranks, scripts, a firewall and TCP on each MPI, and `mpirun_says_that_key_is_blocked` has the warning.

@@ -10,6 +10,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/log.hpp"
 #include "base/mpirun_key.hpp"
+#include "base/processes.hpp"
 #include "base/typed_text.hpp"
 #include "sennit/status.hpp"
 
@@ -65,10 +66,38 @@ const char* key_from_mpirun() {
   return secure_getenv("OMPI_MCA_orte_precondition_transports");
 }
 
+/// Whether Slurm has sent this key to the several machines of our step. It sends the environment with which a task's
+/// first process begins, and so not what that process or its children have set since.
+bool has_slurm_sent(const std::string& key) {
+  constexpr char kMachines[] = "SLURM_STEP_NUM_NODES";
+  const char* const machines = secure_getenv(kMachines);
+  if (machines == nullptr || std::string_view(machines) == "1") return false;
+  std::string first = "self";
+  while (!initial_variable(parent_of(first), kMachines).empty()) first = parent_of(first);
+  return without_byte_order_mark(initial_variable(first, kChosenKeyVariable)) == key;
+}
+
+void refuse_if_sent_in_the_clear(const std::string& key) {
+  if (secure_getenv(kKeyExportedVariable) != nullptr) {
+    throw Error(Errc::bad_setting,
+                "mpirun has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Choose a new key, and start "
+                "`sennit mpirun` itself without SENNIT_ENCRYPT=0");
+  }
+  if (has_slurm_sent(key)) {
+    throw Error(Errc::bad_setting,
+                "Slurm has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Run `unset SENNIT_KEY` before "
+                "srun, and give all machines the same ~/.sennit/key, which a shared home does by itself. If the "
+                "machines and the network are all your own, you may set SENNIT_ENCRYPT=0 instead");
+  }
+}
+
+Secret key_of_user() { return Secret::from_text(read_or_make_key_file(key_file_path())); }
+
 Secret offered_key(std::string_view offer, std::string_view nonce, const Settings& settings) {
   std::optional<Secret> own;
   try {
-    if (access(key_file_path().c_str(), F_OK) == 0) own = key_file_mixed_with(nonce);
+    if (access(key_file_path().c_str(), F_OK) == 0)
+      own = offers_chosen_key(offer) ? key_of_user() : key_file_mixed_with(nonce);
   } catch (const Error& error) {
     Log(settings).write(LogLevel::info, "asking for the job's key, since {}", error.what());
   }
@@ -78,23 +107,21 @@ Secret offered_key(std::string_view offer, std::string_view nonce, const Setting
 }  // namespace
 
 Secret job_key(const Settings& settings) {
-  if (settings.encrypt.is_demanded() && !settings.key.empty() && secure_getenv(kKeyExportedVariable) != nullptr) {
-    throw Error(Errc::bad_setting,
-                "mpirun has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Choose a new key, and set "
-                "SENNIT_ENCRYPT=1 for `sennit mpirun` itself, which then does not pass it on");
+  if (!settings.key.empty()) {
+    if (settings.encrypt) refuse_if_sent_in_the_clear(settings.key);
+    return Secret::from_text(settings.key);
   }
-  if (!settings.key.empty()) return Secret::from_text(settings.key);
   const char* const of_mpirun = key_from_mpirun();
-  if (of_mpirun == nullptr) return Secret::from_text(read_or_make_key_file(key_file_path()));
-  // mpirun has sent its key in the clear, so against those who can read packets it serves only to keep jobs apart.
-  if (settings.encrypt.is_demanded()) return key_file_mixed_with(of_mpirun);
+  if (of_mpirun == nullptr) return key_of_user();
   const char* const offer = secure_getenv(kKeyOfferVariable);
-  return settings.encrypt && offer != nullptr ? offered_key(offer, of_mpirun, settings) : Secret::from_text(of_mpirun);
+  if (offer != nullptr && (settings.encrypt || offers_chosen_key(offer)))
+    return offered_key(offer, of_mpirun, settings);
+  // mpirun has sent its key in the clear, so against those who can read packets it serves only to keep jobs apart.
+  return settings.encrypt ? key_file_mixed_with(of_mpirun) : Secret::from_text(of_mpirun);
 }
 
 Secret key_file_mixed_with(std::string_view nonce) {
-  const Secret of_user = Secret::from_text(read_or_make_key_file(key_file_path()));
-  return Secret(of_user.sign("sennit mpirun job 1", {Secret::from_text(nonce).bytes()}));
+  return Secret(key_of_user().sign("sennit mpirun job 1", {Secret::from_text(nonce).bytes()}));
 }
 
 std::filesystem::path key_file_path() {

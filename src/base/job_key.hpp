@@ -8,14 +8,15 @@
 
 namespace sennit {
 
-/// Set for the ranks by `sennit mpirun` if it passes SENNIT_KEY on. It cannot know whether they will demand encryption.
+inline constexpr const char* kChosenKeyVariable = "SENNIT_KEY";
+/// Set for the ranks by a `sennit mpirun` that passes SENNIT_KEY on, which it does only with SENNIT_ENCRYPT=0.
 inline constexpr const char* kKeyExportedVariable = "SENNIT_MPIRUN_EXPORTED_KEY";
 /// The nonce that `sennit mpirun` draws for each job. It is the key only of a job without encryption.
 inline constexpr const char* kMpirunKeyVariable = "SENNIT_MPIRUN_KEY";
 
-/// The job's secret: `Settings::key`, else the key that `sennit mpirun` offers, else the one that mpirun drew for the
-/// job, else the user's key file. Where encryption is demanded, it relies on nothing that has come through mpirun.
-/// Throws `Error`.
+/// The job's secret: `Settings::key`, else the key that `sennit mpirun` offers, else the user's key file, which is
+/// mixed with any key that mpirun drew for the job. Only a job without encryption relies on a key that its launcher has
+/// sent in the clear. Throws `Error`.
 Secret job_key(const Settings& settings);
 /// A key for one job, which only holders of the user's key file can work out. Throws as `read_or_make_key_file` does.
 Secret key_file_mixed_with(std::string_view nonce);

@@ -22,11 +22,13 @@ namespace sennit {
 namespace {
 
 constexpr std::size_t kDigits = 2 * sizeof(Digest);
+/// Stands between the two halves of an offer.
+constexpr char kChosenMark[] = "-chosen-";
 /// A rank asks once a second. It warns and gives up as late as one that joins a job.
 constexpr int kRequestsBeforeWarning = 5, kMostRequests = 120;
 constexpr char kRemedy[] =
     "the job's key has not come from `sennit mpirun`. Let its machine reach this rank's ports, and do not redirect "
-    "the rank's standard error. Or give all machines, that one included, the same ~/.sennit/key";
+    "the rank's standard error. Or give all machines, that one included, the same ~/.sennit/key, and unset SENNIT_KEY";
 
 std::string check_of(const Secret& key) { return to_hex(key.sign("sennit mpirun key check", {})); }
 
@@ -121,7 +123,9 @@ std::optional<Secret> request(std::string_view offer, const Secret& nonce, const
 
 }  // namespace
 
-std::string KeyOffer::text() const { return to_hex(pair_.public_key()) + check_of(key_); }
+std::string KeyOffer::text() const {
+  return to_hex(pair_.public_key()) + (is_chosen_ ? kChosenMark : "") + check_of(key_);
+}
 
 std::optional<KeyOffer::Answer> KeyOffer::answer(std::string_view news) const {
   std::istringstream words{std::string(news)};
@@ -139,6 +143,8 @@ std::optional<KeyOffer::Answer> KeyOffer::answer(std::string_view news) const {
 }
 
 bool is_offered_key(std::string_view offer, const Secret& key) { return offer.ends_with(check_of(key)); }
+
+bool offers_chosen_key(std::string_view offer) { return offer.find(kChosenMark) != std::string_view::npos; }
 
 Secret request_offered_key(std::string_view offer, std::string_view nonce, const Settings& settings) {
   static const std::optional<Secret> key = request(offer, Secret::from_text(nonce), settings);

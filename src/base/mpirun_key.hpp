@@ -1,8 +1,9 @@
 // How `sennit mpirun` gives its ranks a key, although mpirun sends everything in the clear.
 //
 // The ranks' environment has only a nonce and an *offer*: the command's public key, and a signature by which the job's
-// key is recognised. That key is the command's key file mixed with the nonce, so a rank that has the same file needs
-// nothing more. Any other rank opens a port, and announces on its standard error:
+// key is recognised. That key is the SENNIT_KEY that the user chose for the command, or else its key file mixed with
+// the nonce. A rank whose own key file gives that key needs nothing more. Any other rank opens a port, and announces on
+// its standard error:
 //
 //     key PUBLIC_KEY PROOF udp|tcp ADDRESS...
 //
@@ -31,7 +32,8 @@ class KeyOffer {
     std::vector<Address> addresses;
   };
 
-  KeyOffer(const Secret& key, std::string_view nonce) : key_(key), nonce_(Secret::from_text(nonce)) {}
+  KeyOffer(const Secret& key, std::string_view nonce, bool is_chosen)
+      : key_(key), nonce_(Secret::from_text(nonce)), is_chosen_(is_chosen) {}
 
   /// The value of `kKeyOfferVariable`.
   std::string text() const;
@@ -40,10 +42,13 @@ class KeyOffer {
 
  private:
   Secret key_, nonce_;
+  bool is_chosen_;
   KeyPair pair_;
 };
 
 bool is_offered_key(std::string_view offer, const Secret& key);
+/// Whether the key is the user's SENNIT_KEY, which other jobs may have too, and not one for this job alone.
+bool offers_chosen_key(std::string_view offer);
 
 /// Asks the command for the key, once in a process's life. Throws `Error` if it does not come.
 Secret request_offered_key(std::string_view offer, std::string_view nonce, const Settings& settings);

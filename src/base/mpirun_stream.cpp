@@ -6,24 +6,14 @@
 
 #include <cerrno>
 #include <filesystem>
-#include <fstream>
 #include <set>
+
+#include "base/processes.hpp"
 
 namespace sennit {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// The rest of the first entry with this prefix, in a file of /proc. It is empty if there is none.
-std::string entry_of(const std::string& process, const char* file, char separator, std::string_view prefix) {
-  std::ifstream entries(fmt::format("/proc/{}/{}", process, file));
-  for (std::string entry; std::getline(entries, entry, separator);) {
-    if (entry.starts_with(prefix)) return entry.substr(prefix.size());
-  }
-  return "";
-}
-
-std::string parent_of(const std::string& process) { return entry_of(process, "status", '\n', "PPid:\t"); }
 
 std::string errors_of(const std::string& process) { return fmt::format("/proc/{}/fd/2", process); }
 
@@ -38,8 +28,7 @@ std::deque<std::string> lineage() {
   std::error_code ignored;
   for (std::deque<std::string> processes{fs::read_symlink("/proc/self", ignored).string()};;) {
     std::string parent = parent_of(processes.front());
-    if (entry_of(parent, "environ", 0, "OMPI_COMM_WORLD_RANK=").empty() &&
-        entry_of(parent, "environ", 0, "MPI_LOCALRANKID=").empty())
+    if (initial_variable(parent, "OMPI_COMM_WORLD_RANK").empty() && initial_variable(parent, "MPI_LOCALRANKID").empty())
       return processes;
     processes.push_front(std::move(parent));
   }

@@ -46,13 +46,11 @@ struct Switch {
   static std::string expected() { return "on or off"; }
 };
 
-struct SwitchOrAuto {
-  static std::optional<OnByDefault> parse(std::string_view typed) {
-    if (lower_case(typed) == "auto") return OnByDefault();
-    return Switch::parse(typed);
+/// A switch for which "auto" is one more spelling of "on".
+struct SwitchOnIfAuto : Switch {
+  static std::optional<bool> parse(std::string_view typed) {
+    return lower_case(typed) == "auto" ? true : Switch::parse(typed);
   }
-  static std::string show(OnByDefault value) { return value && !value.is_demanded() ? "auto" : Switch::show(value); }
-  static std::string expected() { return "on, off or auto"; }
 };
 
 struct Count {
@@ -157,9 +155,7 @@ void for_each_setting(Row row) {
   row("port", Ports{}, Ports{},
       "a range for all sockets, such as 20000-20099; or the endpoint's port; 0: any free ones");
   row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
-  row("encrypt", &S::encrypt, SwitchOrAuto{},
-      "auto: AES-GCM on every packet; on: also rely on no key that mpirun sent; off: for your own machines and "
-      "network");
+  row("encrypt", &S::encrypt, SwitchOnIfAuto{}, "AES-GCM on every packet; off: for your own machines and network");
   row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
   row("unlisted_peers", &S::unlisted_peers, Count{0, 1 << 23}, "addresses that may call before they are inserted");
   row("send_queue", &S::send_queue, Count{1, Limits::queue_depth},

@@ -46,7 +46,7 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(peer_exited, "the peer's process has crashed, been killed or exited; its machine is still up");
     SENNIT_CASE(peer_refused,
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
-                "and settings");
+                "or ~/.sennit/key, and the same settings");
     SENNIT_CASE(version_mismatch,
                 "the peer runs a release of Sennit with another wire version; compare `sennit --version` on both "
                 "machines, and install one release on all");

@@ -65,7 +65,7 @@ TEST(JobKey, TheSettingTakesPrecedenceOverTheKeyFile) {
 }
 
 TEST_F(KeyFile, IsNeededUnderMpirunIfTheJobIsEncrypted) {
-  const auto key_with = [&](const char* home, const char* of_mpirun, OnByDefault encrypt) {
+  const auto key_with = [&](const char* home, const char* of_mpirun, bool encrypt) {
     fs::create_directories(path.parent_path() / home);
     setenv("HOME", (path.parent_path() / home).c_str(), 1);
     setenv("OMPI_MCA_orte_precondition_transports", of_mpirun, 1);
@@ -74,7 +74,6 @@ TEST_F(KeyFile, IsNeededUnderMpirunIfTheJobIsEncrypted) {
   test::Process([&](const test::Channel&) {
     setenv("OMPI_COMM_WORLD_SIZE", "2", 1);
     EXPECT_EQ(key_with("a", "job 1", false), key_with("b", "job 1", false));
-    EXPECT_EQ(key_with("a", "job 1", {}), key_with("b", "job 1", {}));
     EXPECT_EQ(key_with("a", "job 1", true), key_with("a", "job 1", true));
     EXPECT_NE(key_with("a", "job 1", true), key_with("b", "job 1", true));
     EXPECT_NE(key_with("a", "job 1", true), key_with("a", "job 2", true));

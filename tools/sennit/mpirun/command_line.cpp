@@ -8,7 +8,6 @@
 #include <array>
 #include <cstring>
 #include <optional>
-#include <regex>
 
 #include "base/job_key.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -21,12 +20,6 @@ namespace {
 
 using Words = std::vector<std::string>;
 
-constexpr char kKeyVariable[] = "SENNIT_KEY";
-constexpr char kKeyRemedy[] =
-    "with SENNIT_ENCRYPT=1, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine "
-    "by "
-    "other means, or unset it and give all machines the same ~/.sennit/key";
-
 /// The first line of `mpirun --version`.
 std::string version_line() {
   FILE* const output = popen("mpirun --version 2>/dev/null", "r");
@@ -38,28 +31,20 @@ std::string version_line() {
 }
 
 /// Ranks that have no SENNIT_KEY use the one of a `sennit run` that this command runs under.
-bool holds_key(std::string_view variable) { return variable == kKeyVariable || variable == bootstrap::kKeyVariable; }
-
-bool exports_key(const Words& arguments) {
-  const auto exports = [](const std::string& flag, const std::string& word) {
-    return (flag == "-x" || flag == "--x" || flag.ends_with("-env") || flag.ends_with("-genv")) &&
-           holds_key(word.substr(0, word.find('=')));
-  };
-  return std::ranges::adjacent_find(arguments, exports) != arguments.end();
+bool holds_key(std::string_view variable) {
+  return variable == kChosenKeyVariable || variable == bootstrap::kKeyVariable;
 }
 
-/// Whether our environment, or one that the arguments give to some ranks, turns encryption on explicitly.
-bool demands_encryption(const Words& arguments) {
-  const std::string all = fmt::format("{}", fmt::join(arguments, " "));
-  const std::regex assignment(R"((?:SENNIT_ENCRYPT=|env SENNIT_ENCRYPT )["' ]*(\w*))");
-  const auto demands = [](const std::smatch& match) {
-    if (match.length(1) == 0) return true;  // A shell may fill the value in.
-    Settings settings;
-    settings.set("encrypt", match.str(1));
-    return settings.encrypt.is_demanded();
+/// Whether the arguments spell a key out: as `SENNIT_KEY=TEXT`, after `-x` or `env`, or as `-genv SENNIT_KEY TEXT`.
+bool spells_key_out(const Words& arguments) {
+  const auto spells = [](const std::string& flag, const std::string& word) {
+    const std::size_t equals = word.find('=');
+    const bool passes_variable = flag.ends_with("-env") || flag.ends_with("-genv");
+    const bool assigns = equals != std::string::npos && equals + 1 < word.size();
+    // A word with a blank is a shell's command, which may read the key from a file.
+    return holds_key(word.substr(0, equals)) && (passes_variable || (assigns && word.find(' ') == std::string::npos));
   };
-  return Settings::from_environment().encrypt.is_demanded() ||
-         std::any_of(std::sregex_iterator(all.begin(), all.end(), assignment), {}, demands);
+  return std::ranges::adjacent_find(arguments, spells) != arguments.end();
 }
 
 /// The names of our variables and libfabric's.
@@ -67,8 +52,9 @@ Words own_variables() {
   Words names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
-    if (variable.starts_with("SENNIT_") || variable.starts_with("FI_"))
-      names.emplace_back(variable.substr(0, variable.find('=')));
+    const std::string_view name = variable.substr(0, variable.find('='));
+    const bool is_withheld = holds_key(name) && variable.size() == name.size() + 1;
+    if ((name.starts_with("SENNIT_") || name.starts_with("FI_")) && !is_withheld) names.emplace_back(name);
   }
   return names;
 }
@@ -148,18 +134,9 @@ std::vector<std::pair<const char*, const char*>> open_mpi_parameters(int version
 }
 
 /// The flags that pass our variables on to the ranks. Open MPI sends them in the clear.
-Words open_mpi_exports(const Words& arguments) {
-  const bool withholds_key = demands_encryption(arguments);
-  if (withholds_key && exports_key(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
-  if (withholds_key && std::getenv(kKeyVariable) != nullptr) fmt::print(stderr, "sennit: {}.\n", kKeyRemedy);
+Words open_mpi_exports() {
   Words flags;
-  for (const std::string& name : own_variables()) {
-    if (!withholds_key || !holds_key(name)) flags.insert(flags.end(), {"-x", name});
-  }
-  if (exports_key(flags) || exports_key(arguments)) {
-    setenv(kKeyExportedVariable, "1", 1);
-    flags.insert(flags.end(), {"-x", std::string(kKeyExportedVariable) + "=1"});
-  }
+  for (const std::string& name : own_variables()) flags.insert(flags.end(), {"-x", name});
   return flags;
 }
 
@@ -177,13 +154,13 @@ Words for_open_mpi(int version, const Words& arguments) {
   if (version >= 5 && wants_fault_tolerance(arguments) && !given_parameter(arguments, kKeepalive))
     words.insert(words.end(), {"--prtemca", kKeepalive, "0"});
   if (version >= 5 && wants_fault_tolerance(arguments)) std::ranges::copy(wrap_ranks(), std::back_inserter(words));
-  const Words flags = open_mpi_exports(arguments);
+  const Words flags = open_mpi_exports();
   // In version 5, the ranks that MPI_Comm_spawn starts get only the variables that this parameter lists.
   if (constexpr char kInherited[] = "pmdl_ompi_include_envars";
       version >= 5 && !given_parameter(arguments, kInherited)) {
     Words names{"OMPI_*", "OPAL_*"};
     for (const std::string& flag : flags) {
-      if (flag != "-x") names.push_back(flag.substr(0, flag.find('=')));
+      if (flag != "-x") names.push_back(flag);
     }
     words.insert(words.end(), {"--pmixmca", kInherited, fmt::format("{}", fmt::join(names, ","))});
   }
@@ -197,11 +174,7 @@ Words for_open_mpi(int version, const Words& arguments) {
 
 /// MPICH's launcher sends its whole environment to the ranks, in the clear, unless it is told not to.
 Words for_mpich(const Words& arguments) {
-  const bool sends_key = exports_key(arguments) || std::ranges::any_of(own_variables(), holds_key);
-  if (sends_key && demands_encryption(arguments)) throw Error(Errc::bad_setting, kKeyRemedy);
-  if (sends_key) setenv(kKeyExportedVariable, "1", 1);
   setenv("FI_PROVIDER", "sennit", 1);
-  setenv("MPIR_CVAR_CH4_IOV_DENSITY_MIN", "0", 1);  // For a static MPICH, which `configure_mpich` cannot reach.
   // An MPICH that is built with both prefers UCX.
   Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
   // Its receive into several blocks can crash after a matched probe from any rank.
@@ -217,7 +190,15 @@ Words for_mpich(const Words& arguments) {
 
 }  // namespace
 
-CommandLine command_line(const Words& arguments) {
+CommandLine command_line(const Words& arguments, const Settings& settings) {
+  if (spells_key_out(arguments)) {
+    if (settings.encrypt) {
+      throw Error(Errc::bad_setting,
+                  "mpirun would send the key among its arguments in the clear. Take it out of them, and write "
+                  "`SENNIT_KEY=... sennit mpirun ...`, which hands it to the ranks encrypted");
+    }
+    setenv(kKeyExportedVariable, "1", 1);
+  }
   const std::string version = version_line();
   if (version.starts_with("HYDRA")) return {for_mpich(arguments), false};
   const char* const digits = std::strpbrk(version.c_str(), "123456789");

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "sennit/settings.hpp"
+
 namespace sennit::tool {
 
 struct CommandLine {
@@ -13,6 +15,6 @@ struct CommandLine {
 
 /// The command that runs these arguments on Sennit, with whichever mpirun is on the path. It also sets the variables
 /// that this mpirun must inherit. Throws `Error` if the job would send its key for encryption in the clear.
-CommandLine command_line(const std::vector<std::string>& arguments);
+CommandLine command_line(const std::vector<std::string>& arguments, const Settings& settings);
 
 }  // namespace sennit::tool

@@ -5,6 +5,7 @@
 
 #include "base/job_key.hpp"
 #include "base/socket_address.hpp"
+#include "job/bootstrap/launch.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -20,7 +21,20 @@ KeySender::KeySender(const Settings& settings) {
   const std::string nonce = generate_key_text();
   setenv(kMpirunKeyVariable, nonce.c_str(), 1);
   unsetenv(kKeyOfferVariable);
-  if (settings.key.empty()) setenv(kKeyOfferVariable, offer_.emplace(make_key(nonce), nonce).text().c_str(), 1);
+  unsetenv(kKeyExportedVariable);
+  // A command that runs under `sennit run` may have the key of that.
+  const std::string chosen =
+      settings.key.empty() ? bootstrap::process_environment(bootstrap::kKeyVariable) : settings.key;
+  if (!chosen.empty() && !settings.encrypt) {
+    setenv(kKeyExportedVariable, "1", 1);
+    return;
+  }
+  // They stay set, so that the user's `-x SENNIT_KEY` finds its variable.
+  for (const char* name : {kChosenKeyVariable, bootstrap::kKeyVariable}) {
+    if (std::getenv(name) != nullptr) setenv(name, "", 1);
+  }
+  offer_.emplace(chosen.empty() ? make_key(nonce) : Secret::from_text(chosen), nonce, !chosen.empty());
+  setenv(kKeyOfferVariable, offer_->text().c_str(), 1);
 }
 
 void KeySender::take(std::string_view news) {

@@ -10,7 +10,8 @@ namespace sennit::tool {
 
 class KeySender {
  public:
-  /// Makes the job's key, unless the settings have one, and sets the variables that the ranks must inherit.
+  /// Offers the user's key, or else makes one, and sets the variables that the ranks must inherit. With encryption it
+  /// empties those that hold a key, since launchers send them in the clear.
   explicit KeySender(const Settings& settings);
 
   /// Begins to answer this announcement, if it is a request. A rank asks again if the answer is lost.

@@ -91,7 +91,7 @@ int run(std::vector<std::string> arguments) {
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
   const Settings settings = Settings::from_environment();
   KeySender keys(settings);
-  CommandLine command = command_line(arguments);
+  CommandLine command = command_line(arguments, settings);
   Roster roster(command.ends_at_crash, settings.peer_timeout);
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
@@ -128,7 +128,7 @@ const Command kMpirun(
       app.footer(
           "All arguments go to the mpirun on the PATH, after the flags that select Sennit:\n"
           "  sennit mpirun -np 4 --host a.example.org:2,b.example.org:2 PROGRAM\n"
-          "Every SENNIT_* and FI_* variable is passed on to the ranks, but with SENNIT_ENCRYPT=1 not the key.\n"
+          "Every SENNIT_* and FI_* variable is passed on to the ranks. SENNIT_KEY reaches them encrypted.\n"
           "A send completes only once it is delivered, unless MPI injects it. With\n"
           "--buffered-sends as the first argument, one of up to 64 KiB completes once it is copied.");
       app.prefix_command();

@@ -109,9 +109,10 @@ TEST_P(Programs, NetpipeChecksIntegrity) {
   expect_carried(result, 2, 4 << 20);
 }
 
-TEST_P(Programs, RanksThatShareNoHomeShareTheJobsKey) {
-  expect_carried(run("mpi 2 sh -c 'export HOME=$(mktemp -dp .); exec NPopenmpi -i -n 4 -p 0 -l 500000 -u 600000'"), 2,
-                 1 << 20);
+TEST_P(Programs, RanksThatShareNoHomeShareTheKeyOfAJobWithoutEncryption) {
+  expect_carried(run(R"(unset SENNIT_KEY
+    mpi 2 -x SENNIT_ENCRYPT=0 sh -c 'export HOME=$(mktemp -dp .); exec NPopenmpi -i -n 4 -p 0 -l 500000 -u 600000')"),
+                 2, 1 << 20);
 }
 
 TEST_P(Programs, UnderSennitRunTheLaunchersKeyIsUsed) {
@@ -252,7 +253,7 @@ ctypes.CDLL(None).exit({})')",
 
 TEST(SennitMpirun, NoRankEncryptsWithAKeyThatWasSentInTheClear) {
   const ShellResult result =
-      shell(R"(SENNIT_KEY=a-key-for-this-test sennit mpirun --allow-run-as-root --mca btl self -np 1 \
+      shell(R"(SENNIT_ENCRYPT=0 SENNIT_KEY=a-key-for-this-test sennit mpirun --allow-run-as-root --mca btl self -np 1 \
     /usr/bin/python3 -c 'import os; os.environ["SENNIT_ENCRYPT"] = "1"; from mpi4py import MPI')");
   EXPECT_NE(result.status, 0) << result;
   EXPECT_THAT(result.output, HasSubstr("has sent SENNIT_KEY in the clear"));
@@ -276,11 +277,12 @@ TEST(SennitMpirun, DoesNotTakeAProgramsArgumentForAParameter) {
   EXPECT_THAT(result.output, HasSubstr(",sm> <self>"));
 }
 
-/// The arguments that `sennit mpirun` gives to an mpirun of this version, followed by what it says itself.
+/// The arguments that `sennit mpirun` gives to an mpirun of this version, the keys in that one's environment, and what
+/// the command says itself.
 ShellResult passed_to_mpirun(const std::string& version, const std::string& variables, const std::string& flags = "") {
   return shell(fmt::format(R"(scratch=$(mktemp -d); trap 'rm -rf "$scratch"' EXIT
     echo '#!/bin/sh
-      if [ "$1" = --version ]; then echo "mpirun (Open MPI) {}"; else echo "$@"; fi' >"$scratch/mpirun"
+      if [ "$1" = --version ]; then echo "mpirun (Open MPI) {}"; else echo "$@" "<$SENNIT_KEY$SENNIT_JOB_KEY>"; fi' >"$scratch/mpirun"
     chmod +x "$scratch/mpirun"
     PATH=$scratch:$PATH {} sennit mpirun {} program)",
                            version, variables, flags));
@@ -297,25 +299,33 @@ TEST(SennitMpirun, LetsOpenMpi5StartTheComponentThatItsWindowsNeed) {
   EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca pml ^ucx "));
 }
 
-TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
-  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k").output, HasSubstr("-x SENNIT_KEY"));
-  for (const ShellResult& result : {passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1"),
-                                    passed_to_mpirun("4.1.4", "SENNIT_KEY=k", "-x SENNIT_ENCRYPT=1"),
-                                    passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1", "-x SENNIT_KEY")}) {
-    EXPECT_THAT(result.output, Not(HasSubstr("-x SENNIT_KEY")));
-    EXPECT_THAT(result.output, HasSubstr("~/.sennit/key"));
+TEST(SennitMpirun, GivesMpirunNoKeyOfAnEncryptedJob) {
+  for (const char* variables :
+       {"SENNIT_KEY=k", "SENNIT_KEY=k SENNIT_ENCRYPT=1", "SENNIT_KEY=k SENNIT_ENCRYPT=auto", "SENNIT_JOB_KEY=k"}) {
+    for (const char* flags : {"", "-x SENNIT_KEY", "-x SENNIT_ENCRYPT=0"}) {
+      const ShellResult result = passed_to_mpirun("4.1.4", variables, flags);
+      EXPECT_THAT(result.output, HasSubstr("program <>"));
+      EXPECT_THAT(result.output, HasSubstr("-x SENNIT_MPIRUN_KEY_OFFER"));
+    }
   }
 }
 
-TEST(SennitMpirun, PassesTheKeyOnIfItsArgumentsDoNotDemandEncryption) {
-  for (const char* arguments : {"-x SENNIT_ENCRYPT=0", "-x SENNIT_ENCRYPT=auto"})
-    EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k", arguments).output, HasSubstr("-x SENNIT_KEY"));
+TEST(SennitMpirun, RefusesAKeyAmongTheArgumentsOfAnEncryptedJob) {
+  for (const char* flags : {"-x SENNIT_KEY=k", "-genv SENNIT_KEY k", "-env SENNIT_JOB_KEY k", "env A=b SENNIT_KEY=k"}) {
+    const ShellResult result = passed_to_mpirun("4.1.4", "", flags);
+    EXPECT_THAT(result.output, HasSubstr("`SENNIT_KEY=... sennit mpirun ...`"));
+    EXPECT_THAT(result.output, Not(HasSubstr("program")));
+    EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_ENCRYPT=0", flags).output,
+                HasSubstr("-x SENNIT_MPIRUN_EXPORTED_KEY"));
+  }
 }
 
-TEST(SennitMpirun, NeverExportsTheKeyThatSennitRunGaveAnEncryptedJob) {
-  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_JOB_KEY=k SENNIT_ENCRYPT=1").output,
-              Not(HasSubstr("-x SENNIT_JOB_KEY")));
-  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_JOB_KEY=k").output, HasSubstr("-x SENNIT_MPIRUN_EXPORTED_KEY"));
+TEST(SennitMpirun, PassesTheKeyOnIfItHasEncryptionOff) {
+  for (const std::string name : {"SENNIT_KEY", "SENNIT_JOB_KEY"}) {
+    const ShellResult result = passed_to_mpirun("4.1.4", name + "=k SENNIT_ENCRYPT=0");
+    EXPECT_THAT(result.output, HasSubstr("-x " + name + ' '));
+    EXPECT_THAT(result.output, HasSubstr("-x SENNIT_MPIRUN_EXPORTED_KEY"));
+  }
 }
 
 TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {

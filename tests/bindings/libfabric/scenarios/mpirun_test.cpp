@@ -31,12 +31,12 @@ static const Scenarios kTable{
       has 0 ' wrong$'
     )sh"},
     // Somebody records the link of an encrypted job. The user's key must not be in the recording, and all that is
-    // there, mpirun's own key included, must not be enough to join.
+    // there, mpirun's own key included, must not be enough to join a job of plain mpirun.
     {.name = "mpirun_sends_encryption_key", .seconds = 20, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile secret
       lab 2 clean
-      export SENNIT_ENCRYPT=1 HOME=$tmp/home
+      export HOME=$tmp/home
       unset SENNIT_KEY
       make_home() { mkdir -m 700 $1 $1/.sennit && umask 077 && openssl rand -hex 32 >$1/.sennit/key; }
       control each make_home $HOME $tmp/stranger
@@ -47,11 +47,13 @@ static const Scenarios kTable{
         logged across 30 h0,h1 -np 2 $program
         rm listening
         wait $! || fail "a key is in the recording, or nothing was recorded"
-        has + "the job ran|sennit.*SENNIT_KEY" # To fail, and say what to do, is right too.
+        has + "the job ran"
       }
       SENNIT_KEY=$own_key trial
       trial
-      says peer_refused across 30 h0,h1 -np 1 $program : -np 1 env HOME=$tmp/stranger $program
+      export OMPI_MCA_pml=cm OMPI_MCA_mtl=ofi OMPI_MCA_btl=self OMPI_MCA_opal_common_ofi_provider_include=sennit
+      mpirun=mpirun trial
+      mpirun=mpirun says 'peer_refused.*\.sennit/key' across 30 h0,h1 -np 1 $program : -np 1 env HOME=$tmp/stranger $program
       has 0 "the job ran"
     )sh"},
     // Neither a key nor a home is shared, and MPICH would choose UCX.
@@ -90,12 +92,6 @@ static const Scenarios kTable{
       is $? 1
       has 1 "DID NOT RUN ON SENNIT"
     )sh"},
-    {.name = "mpich_sends_no_encryption_key", .versions = {kMpich}, .script = R"sh(
-      . "$here/mpi.sh"
-      compile secret
-      SENNIT_ENCRYPT=1 says "must not pass SENNIT_KEY on" timeout 30 "$sennit" mpirun -n 2 $program
-      has 0 "the job ran"
-    )sh"},
     // The job's machines share a home. A process outside the job lacks that, and has the key that mpirun has sent.
     {.name = "mpirun_sends_default_key", .script = R"sh(
       . "$here/mpi.sh"
@@ -112,8 +108,7 @@ static const Scenarios kTable{
         HOME=$tmp/$1 SENNIT_MPIRUN_KEY=$(<sent) logged netlab on 0 timeout 30 $pingpong -P $2 "$(netlab addr 1)"
       }
       is_refused() { ! call_from stranger $1 && has + refused; }
-      SENNIT_ENCRYPT=1 control call_from home 7001
-      SENNIT_ENCRYPT=1 control is_refused 7002
+      control call_from home 7001
       is_refused 7003 || fail "the stranger's messages were taken"
     )sh"},
     // No rank has the command's key file.
@@ -164,7 +159,7 @@ static const Scenarios kTable{
       has + "the job ran"
       must wait $!
     )sh"},
-    // The key that is handed out is the one that SENNIT_ENCRYPT=1 has a rank work out from the command's file.
+    // The key that is handed out is the one that a rank works out from the command's file.
     {.name = "mpirun_hands_key_out_unread", .cores = 2, .script = R"sh(
       . "$here/own_homes.sh"
       compile secret
@@ -185,15 +180,31 @@ static const Scenarios kTable{
       must wait $!
       has 1 "the job ran"
     )sh"},
-    {.name = "mpirun_sends_chosen_key", .open = "SENNIT_KEY crosses the network in the clear", .script = R"sh(
-      . "$here/mpi.sh"
-      compile secret
-      lab 2 clean
-      ip netns exec $NETLAB-switch $python "$here/programs/listener.py" p1 $tmp $SENNIT_KEY &
-      control within 60 test -e listening
-      control passes "the job ran" across 90 h0,h1 -np 2 $program
-      rm listening
-      wait $! || fail "the key is in the recording"
+    // The launcher's daemons get their variables from the launch alone, as by ssh, and no rank has a key file.
+    {.name = "mpirun_sends_chosen_key", .versions = {kDebian, kOpenMpi5, kMpich}, .cores = 2, .script = R"sh(
+      . "$here/own_homes.sh"
+      compile secret own_home.c
+      export SENNIT_KEY=$(openssl rand -hex 32)
+      trial() {
+        ip netns exec $NETLAB-switch $python "$here/programs/listener.py" p1 $tmp $SENNIT_KEY &
+        control within 60 test -e listening
+        passes "the job ran" across 90 h0,h1 "$@" -np 2 $program
+        rm listening
+        wait $! || fail "the key is in the recording, or nothing was recorded"
+      }
+      trial
+      [[ $version == MPICH ]] || trial -x SENNIT_KEY
+    )sh"},
+    // A process outside the job has the same SENNIT_KEY. The rank may turn encryption off by itself.
+    {.name = "mpirun_hands_chosen_key_out", .cases = {"1", "0"}, .script = R"sh(
+      . "$here/own_homes.sh"
+      needs "the plug-in" test -e "$build/lib/libsennit-fi.so"
+      export SENNIT_KEY=chosen-for-two-jobs
+      pingpong="env SENNIT_ENCRYPT=$1 fi_pingpong -p sennit -e rdm -S 65536 -I 1"
+      listens() { [[ $(netlab on 1 ss -Hltn "sport = 7001") ]]; }
+      across 60 h1 -np 1 $pingpong -B 7001 &
+      must within 30 listens
+      must netlab on 0 timeout 30 $pingpong -P 7001 "$(netlab addr 1)"
     )sh"},
 };
 

@@ -40,6 +40,6 @@ if any(key in heard for key in keys):
     print("the key crossed in the clear"), exit(1)
 if b"oil-" in heard:
     print("the message crossed in the clear"), exit(1)
-if b"precondition_transports" not in heard or not datagrams:
+if not re.search(b"precondition_transports|SENNIT_MPIRUN_KEY", heard) or not datagrams:
     print("the recording lacks the launch or the job's packets"), exit(2)
 print("the key is not in the recording")
