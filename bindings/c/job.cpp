@@ -44,10 +44,17 @@ int sennit_refresh(sennit_job* job, int* ranks, int* count) {
 int sennit_join_surviving(sennit_job** job, double timeout) { return sennit_join_elastic(job, timeout, 0, 0); }
 
 int sennit_join_elastic(sennit_job** job, double timeout, int first_size, int team_size) {
+  return sennit_join_teams(job, timeout, first_size, team_size, 0);
+}
+
+int sennit_join_teams(sennit_job** job, double timeout, int first_size, int team_size, int teams_redo_lost_work) {
   *job = nullptr;
   return guarded([&] {
-    const JoinOptions options{
-        .timeout = timeout_from_seconds(timeout), .survive = true, .first_size = first_size, .team_size = team_size};
+    const JoinOptions options{.timeout = timeout_from_seconds(timeout),
+                              .survive = true,
+                              .first_size = first_size,
+                              .team_size = team_size,
+                              .teams_redo_lost_work = teams_redo_lost_work != 0};
     std::unique_ptr<sennit_job> joined(new sennit_job{.job = Job::join(options)});
     if (team_size != 0) joined->wide.reset(new sennit_endpoint{.wide_of = &joined->joined()});
     *job = joined.release();
@@ -92,6 +99,8 @@ int sennit_resize(sennit_job* job, int size) {
 }
 
 int sennit_has_left(const sennit_job* job) { return job->has_left ? 1 : 0; }
+static_assert(SENNIT_EXIT_RUN_AGAIN == kExitRunAgain);
+int sennit_exit_status(void) { return Job::exit_status(); }
 int sennit_own_team(const sennit_job* job) { return job->job ? job->job->team() : -1; }
 sennit_endpoint* sennit_wide_endpoint(sennit_job* job) { return job->wide.get(); }
 

@@ -307,8 +307,10 @@ int sennit_finish(sennit_job* job);
 uint32_t sennit_epoch(const sennit_job* job);
 
 /* Jobs that grow, that ranks leave on notice, or that are made of teams: see docs/growing.md. A size of 0 is the
- * default. A spare that is never needed exits with status 0 in its call of join. */
+ * default. A spare that is never needed exits in its call of join, with `sennit_exit_status`. */
 int sennit_join_elastic(sennit_job** job, double timeout, int first_size, int team_size);
+/* The same, with the program's word that its other teams do the work of one that is gone, unless that is 0. */
+int sennit_join_teams(sennit_job** job, double timeout, int first_size, int team_size, int teams_redo_lost_work);
 /* It is safe in a signal's handler. */
 void sennit_give_notice(void);
 /* A collective, which sets `answer` to 0 or 1 on all ranks. */
@@ -317,8 +319,12 @@ int sennit_should_resize(sennit_job* job, int size, int* answer);
 int sennit_is_leaving(const sennit_job* job, int rank);
 /* Call `sennit_recover` next. */
 int sennit_resize(sennit_job* job, int size);
-/* Whether this process has left the job in `sennit_recover`, and should exit with status 0. */
+/* Whether this process has left the job in `sennit_recover`, and should exit with `sennit_exit_status`. */
 int sennit_has_left(const sennit_job* job);
+/* The exit status of a job that is saved but unfinished, and must be run again. */
+#define SENNIT_EXIT_RUN_AGAIN 75
+/* The status with which this process should exit: see `Job::exit_status` in sennit/job.hpp. */
+int sennit_exit_status(void);
 
 typedef struct sennit_team {
   int number;

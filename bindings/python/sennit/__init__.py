@@ -30,13 +30,14 @@ from .errors import (
     WrittenOff,
 )
 from .group import Group
-from .job import Job, ManualLaunch, Recovery, Team, join
+from .job import EXIT_RUN_AGAIN, Job, ManualLaunch, Recovery, Team, join
 from .memory import OwnedRegion, Region, RemoteAddress, RemoteArray
 from .peers import Identity, Peers
 from .request import Request
 
 __all__ = [
     "ANY_PEER",
+    "EXIT_RUN_AGAIN",
     "Canceled",
     "Closed",
     "Completion",

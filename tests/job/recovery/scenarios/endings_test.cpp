@@ -66,6 +66,13 @@ static const sennit::test::Scenarios kEndings{
       [[ $2 == folder ]] || has 3 'is lost with them'
     )sh"},
 
+    {.name = "c_tells_how_its_job_has_ended", .script = R"sh(
+      trial() { logged job 60 -n 2 -- sh -c "leaving_teams $1 $2; echo status \$?"; }
+      trial 0 0; has + 'status 75'; has + 'run me again'; has 0 'work is lost|status [12]'
+      trial 1 0; has 1 'work is lost'; has 1 'status 1'; has 1 'status 0'
+      trial 1 1; has 2 'status 0'; has 0 'work is lost|run me again'
+    )sh"},
+
     {.name = "failure_outranks_running_again", .script = R"sh(
       ranks() { logged job 60 -n 2 "${@:2}" -- sh -c "$1"; }
       ranks 'exit $((75 * SENNIT_JOB_RANK))' --restart 3; is $? 75; has 0 restarting
