@@ -3,6 +3,13 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Reproduced at 9eaccee6
+
+| bug | state | what happened |
+|---|---|---|
+| [unfinished_job_succeeds_after_notice](unfinished_job_succeeds_after_notice.md) | fixed | A job whose ranks all left on notice had the status of a finished one |
+| [run_restarts_rank_of_finished_job](run_restarts_rank_of_finished_job.md) | fixed | `sennit run` spent all its restarts on a job that had finished |
+
 ## Reproduced at c69290e7
 
 | bug | state | what happened |
@@ -135,7 +142,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [second_notice_without_folder_outlasts_endless_wait](second_notice_without_folder_outlasts_endless_wait.md) | open | The last ranks with notice wait on for replacements |
 | [verify_passes_what_restore_refuses](verify_passes_what_restore_refuses.md) | partly fixed | `verify` passed folders with links, which no job restores |
 | [other_teams_death_hides_failed_finish](other_teams_death_hides_failed_finish.md) | fixed | Another team's death hides a failed `finish` |
-| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | partly fixed | All ranks leave with state that is only in memory, and succeed |
+| [all_leave_with_state_and_succeed](all_leave_with_state_and_succeed.md) | fixed | All ranks leave with state that is only in memory, and succeed |
 | [cut_off_team_ends_its_successor](cut_off_team_ends_its_successor.md) | fixed | A cut-off team of one ends the team that replaces it |
 | [closed_region_recovers_for_ever](closed_region_recovers_for_ever.md) | fixed | A stale key made a surviving job recover for ever |
 | [crash_off_direct_path_is_late](crash_off_direct_path_is_late.md) | partly fixed | A crash behind a detour or a second adapter took the whole timeout |
@@ -899,7 +906,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [raw_clone_repeats_nonces](raw_clone_repeats_nonces.md) | fixed |
 | [run_ignores_signals_during_lookup](run_ignores_signals_during_lookup.md) | fixed |
 | [notice_turns_crashed_job_into_success](notice_turns_crashed_job_into_success.md) | fixed |
-| [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | open |
+| [job_succeeds_without_crashed_team](job_succeeds_without_crashed_team.md) | fixed |
 | [run_restarts_nobody_after_one_is_spent](run_restarts_nobody_after_one_is_spent.md) | fixed |
 | [join_misses_hosts_other_address](join_misses_hosts_other_address.md) | open |
 | [join_misses_root_machines_other_address](join_misses_root_machines_other_address.md) | open |

@@ -8,6 +8,8 @@
 
 **Test.** The scenario `all_leave_with_state_and_succeed`.
 
-**What remains.** A team that leaves before the others gets no error, as `team_leaves_with_state_and_succeeds` shows. Giving it `data_lost` was tried, and undone: the guide lets a team go with all that it holds while the job goes on, and `Elastic.ATeamThatHasLeftIsGoneAndSparesBeginANewOne` demands status 0 of it. The other teams get the event of its end, and the last to leave gets the error.
+**What remained.** A team that left before the others got no error. Giving it `data_lost` was tried, and undone: the guide lets a team go with all that it holds while the job goes on, and `Elastic.ATeamThatHasLeftIsGoneAndSparesBeginANewOne` demands status 0 of it. The other teams get the event of its end, and the last to leave gets the error.
 
-No rule can refuse one of these programs and not the other. Each team of [the farm](../../examples/farm.cpp) saves in memory, calls `resize` and `recover`, and leaves on `has_left`. Those are the scenario's calls, and the farm's image is exact because the other teams redo the work. Nor can the state be kept, since a team's checkpoint has no reader outside that team.
+No rule could refuse one of these programs and not the other. Each team of [the farm](../../examples/farm.cpp) saves in memory, calls `resize` and `recover`, and leaves on `has_left`. Those are the scenario's calls, and the farm's image is exact because the other teams redo the work. Nor can the state be kept, since a team's checkpoint has no reader outside that team.
+
+**Second fix.** The calls now differ: the farm [gives `teams_redo_lost_work`](../endings.md#teams), and any other team gets `data_lost`. The scenario `team_leaves_with_state_and_succeeds` tests it.

@@ -6,8 +6,10 @@
 
 **Failed.** A rank's record kept its team's berth, and an unneeded restart failed unless another rank had that berth. That passed the check. But the farm then exited with 1 after a complete image, since its other teams do a lost team's shots. So the change was undone.
 
-**Why it stays.** Only the program knows whether a lost team's work was its own. `finish` would have to fail once in teams that have not read the event, which would break the rule that a failure stops only its own team.
+**Why it stayed.** Only the program knows whether a lost team's work was its own. `finish` would have to fail once in teams that have not read the event, which would break the rule that a failure stops only its own team.
 
 **Not tried.** That alone would not do either: the others would recover and finish again before the restart has come. `finish` would have to wait for the restarts that a launcher has promised, so launchers would need a say in the job's agreement. Failing only the restart of a team with a folder would break each farm that has one.
 
-**Test.** The scenario of this name is an expected failure.
+**Fix.** [The program says so](../endings.md#teams), by `teams_redo_lost_work`. Without that word, `finish` ends the job with `data_lost`, so nobody recovers or waits.
+
+**Test.** The scenario of this name, and `lost_team_needs_the_callers_word`.
