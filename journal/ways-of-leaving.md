@@ -26,7 +26,7 @@ A destructor of the program's own may wait in the library, between the region's 
 
 ## Lent memory during an exit
 
-This stays open, and `exit_serves_lent_memory` shows both halves. Nothing was built for either.
+Nothing was built for either half at first. [The page on limits](limits.md#lent-memory-during-an-exit) says what was later.
 
 - A handler that frees lent memory and then waits in the library makes the same calls as one that keeps it and needs it served. [No fix is possible](bugs/exit_serves_freed_memory_in_calls.md).
 - The stack of `main` is dead from its `return`, before any code of the library can run, and another thread may be copying just then. Wrapping `__libc_start_main` would shorten that time, but not end it.

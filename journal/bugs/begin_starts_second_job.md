@@ -6,6 +6,6 @@
 
 **Fix.** A job without its first rank looks the root's name up twice a second, and calls there. Rank 0 waits 2 s for that call before it begins. No fix is possible behind a cut: to a machine without records, that looks just like a first start.
 
-**Test.** The scenario `begin_starts_second_job`. `begin_starts_second_job_behind_cut` is expected to fail.
+**Test.** The scenario `begin_starts_second_job`. Behind a cut it is [a limit](../limits.md).
 
 **Cost.** A job with spares on several machines starts 2 s later.

@@ -14,4 +14,4 @@ So it does the same in both. In the first it must begin, since all founders are 
 
 `--begin` is how the user gives the missing fact, and without it no second job begins.
 
-**Test.** The scenario of this name is an expected failure.
+**Test.** This is [a limit](../limits.md), and the scenario of this name tests what is safe.

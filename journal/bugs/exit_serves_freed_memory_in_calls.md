@@ -1,7 +1,7 @@
 # What happened
 
 **Closed as a rule of the interface:** lent memory must not be freed, even at exit. [Regions that own their memory](../owned-regions.md) need no such care, and the test now makes both exits with one.
-The guards are unchanged, and a program that breaks the rule fares as before.
+Later, [lent regions came to close as an exit begins](../limits.md#lent-memory-during-an-exit).
 
 This is what is left of [slow_exit_serves_freed_memory](slow_exit_serves_freed_memory.md). Memory that an exit has freed under an open region or a pending operation is still served in two cases.
 In both the program breaks the rule of `buffers.hpp`, "The memory must last until the operation completes", or has not closed its region.

@@ -7,4 +7,4 @@ Commands and environments may differ within one job and be equal between two. Co
 
 The name is how the user gives the missing fact, and a job without one is refused.
 
-**Test.** The scenario of this name is an expected failure.
+**Test.** This is [a limit](../limits.md), and the scenario of this name tests what is safe.

@@ -19,8 +19,8 @@ Each of these calls that failed also failed without Sennit, over Open MPI's `btl
 
 **Cause.** The calls decide by the count, and not by the bytes, whether there is anything to do. One rank returns at once, while another sends or awaits an empty message. That is then matched in the next collective.
 
-**State.** It is a fault of the MPIs, and is open. With the count 0 on all ranks the calls are right.
+**State.** It is a fault of the MPIs, and no bug of ours. With the count 0 on all ranks the calls are right.
 
 **A possible fix, not built.** The plug-in could replace each such call by one that gives an empty datatype the count 0. No single place serves, since the calls return before they reach a component. It would need about 20 calls with their nonblocking and persistent forms, in three ABIs, and each must know on which ranks its datatypes may be looked at.
 
-**Test.** The scenario of this name, which is expected to fail on each MPI.
+**Test.** This is [a limit](../limits.md), and the scenario of this name tests what is safe.

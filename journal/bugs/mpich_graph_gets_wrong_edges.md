@@ -9,7 +9,7 @@
 **Fix.** The plug-in redirects the program's imports of that call. Its own version tells both ends of each edge by an all-to-all, and calls `MPI_Dist_graph_create_adjacent`.
 That missed libraries which are loaded after `MPI_Init`, so it also changes the call's entries in MPICH's table of symbols (`mpich_late_library_gets_wrong_edges`).
 
-**What is left.** A static MPICH has no such table, and nothing shows whether its program makes the call, so a refusal would stop all its programs. No test shows that case, since the MPICH that the tests use has no static library. An address that `dlsym` gave before `MPI_Init` is missed too.
+**What is left.** A static MPICH has no such table, and is now refused. An address that `dlsym` gave before `MPI_Init` is missed, which is [a limit](../limits.md).
 
 **Not chosen.** `MPIR_CVAR_NOLOCAL=1` would take shared windows from every program.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Each such call makes a datatype.
 
-**Test.** The scenario of this name, in both of MPICH's ABIs. `mpich_early_address_misses_repair` shows one of those limits, and is expected to fail.
+**Test.** The scenario of this name, in both of MPICH's ABIs. `mpich_early_address_misses_repair` concerns [the limit that is left](../limits.md).

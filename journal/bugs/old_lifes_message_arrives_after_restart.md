@@ -12,4 +12,4 @@
 
 **What holds.** The message was sent while its sender lived, it arrives once, and no send reports a false success. Nothing of the old life is delivered once the receiver has met the successor, been told of the exit, given the old life up or called `restarted`.
 
-**Test.** The scenario of this name is an expected failure.
+**Test.** This is [a limit](../limits.md), and the scenario of this name tests what is safe.
