@@ -40,6 +40,16 @@ A stored tally that is 0 or full works with a new digest word. One that is part 
 The digest is ISA-L's CRC-64, taken before the domain's lock. A CRC is no defence against a peer that lies, which could write the image anyway. The scenario `tally_mixes_computations` and
 `AccumulatesFinishOnlyWhatTheSameValuesBegan` test it. The farm and the night use no tallies of this kind.
 
+These are the speeds with a digest, relative to `values_may_differ`, by `sennit run -n 2 faces --faces 0 --seconds 0.3`: the median of nine alternating turns, and the worst and best.
+Each turn also zeroes the tally by a write. The machine was badly overloaded, with a load of 85 on 32 cores, and the build had no whole-program optimisation, so only the medians say much.
+
+| | 4 KiB | 64 KiB | 1 MiB | 16 MiB | 256 MiB |
+|---|---|---|---|---|---|
+| shared memory | 0.91 (0.80 to 1.09) | 0.91 (0.72 to 1.44) | 0.84 (0.32 to 1.40) | 0.64 (0.50 to 0.80) | 0.92 (0.60 to 1.32) |
+| UDP on loopback | 1.03 (0.77 to 1.22) | 0.95 (0.63 to 0.99) | 0.87 (0.58 to 5.84) | 1.01 (0.38 to 3.27) | 0.93 (0.62 to 1.60) |
+
+The pass cannot overlap the transfer, since the target needs the digest before the first element.
+
 ## Speed
 
 Over shared memory the values are combined straight from the bounce buffer. Over the network they pass through a block of 16 KiB, since the transport reports bytes only after it has

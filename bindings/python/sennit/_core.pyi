@@ -206,7 +206,7 @@ class Endpoint:
         remote: tuple[int, int],
         strides: tuple[int, list[tuple[int, int]]] | None,
         data: Any,
-        accumulation: tuple[Op, Type, tuple[int, int] | None] | None,
+        accumulation: tuple[Op, Type, tuple[int, int] | None, tuple[int, int] | None, bool] | None,
         immediate: int | None,
         counter: Counter | None,
         fence: bool,

@@ -246,8 +246,8 @@ class Endpoint:
         `values_may_differ=True`."""
         data = array_of(data)
         place, strides = _place(remote, data)
-        words = (None if word is None else (word.key, word.offset) for word in (once, digest))
-        how = op, _element_type(data.dtype), *words, values_may_differ
+        tally, beside = (None if word is None else (word.key, word.offset) for word in (once, digest))
+        how = op, _element_type(data.dtype), tally, beside, values_may_differ
         core = self._core.write(self._number(to), place, strides, data, how, immediate, core_of(counter), fence)
         return Request(self._core, core)
 

@@ -27,7 +27,7 @@ import sennit
 from sennit import ANY_PEER
 
 PER_LIFE, LARGE, EITHER_TAG, CONFIRMED, CUT = 400, 40_000, 3, 1, 2
-CARELESS = 4  # The tag of receives that are left unwatched, and so may be passed. Its order is not judged.
+CARELESS = 4  # The tag of receives that are left unwatched, and so may be passed. Only they may be overtaken.
 seed, lives = int(sys.argv[1]), int(sys.argv[2])
 draw = random.Random(" ".join(sys.argv))
 provider, holds, restarts = ("shm", "udp")[seed % 2], seed % 4 > 1, seed % 8 > 3
@@ -133,7 +133,10 @@ class Attempt:
         life = number // PER_LIFE
         assert (self.buffer[: done.size // 8] == number).all(), "a message is corrupt"
         floor = max(self.floors[life, done.tag], this_thread.floors[life, done.tag] if at_once else 0)
-        assert done.tag == CARELESS or number >= floor, f"message {number} came after {floor}"
+        if done.code == "overtaken":
+            assert done.tag == CARELESS, f"message {number} was called overtaken"
+        elif done.tag != CARELESS or (done.ok and floor != math.inf):
+            assert number >= floor, f"message {number} came after {floor}"
         if done.size < min(done.message_size, self.buffer.nbytes):
             cut_unseen.add(number)
         self.note(number, done.ok)
@@ -149,7 +152,7 @@ class Attempt:
     def judged(self):
         try:
             yield
-        except sennit.Truncated as error:
+        except (sennit.Truncated, sennit.Overtaken) as error:
             self.take(error.completion)
         except sennit.PeerFailed as error:
             # A receive that has matched fails in its own message's place. Where senders restart, an address names no
@@ -190,7 +193,7 @@ def by_counter(attempt):
     errors = counter.errors
     with contextlib.closing(attempt.receive()) as request:
         if not request.done():
-            with contextlib.suppress(sennit.Truncated, sennit.PeerFailed):
+            with contextlib.suppress(sennit.Truncated, sennit.Overtaken, sennit.PeerFailed):
                 if draw.random() < 0.5:
                     counter.wait(attempt.worker.successes + 1, short_time())
                 elif (time.sleep(short_time()), counter.value, counter.errors) == (
@@ -308,7 +311,7 @@ def dropping_thread():
                     or attempt.tag == CARELESS
                     or number >= attempt.floors[number // PER_LIFE, attempt.tag]
                 ), number
-            except sennit.Truncated:
+            except (sennit.Truncated, sennit.Overtaken):
                 attempt.note(int(worker.buffer[0]), False)
             except sennit.PeerFailed:
                 pass

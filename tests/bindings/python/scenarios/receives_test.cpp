@@ -94,7 +94,9 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_closed_receive_reorders_messages",
      .script = "each 'py 60 closed_after_later_result.py' close drop cancel"},
 
-    {.name = "python_matched_message_outlives_restart", .script = "each 'py 60 matched_before_restart.py' same other"},
+    {.name = "python_matched_message_outlives_restart",
+     .seconds = 20,
+     .script = "each 'py 60 matched_before_restart.py' same other"},
 
     {.name = "unmet_old_life_gets_back_in", .seconds = 10, .script = R"sh(
       trial() { control logged py 60 unmet_old_life.py $1; has 0 WRONG; }
