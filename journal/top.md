@@ -91,7 +91,10 @@ A sample that was not renewed also counted in up to three rounds. An independent
 | Watch for longer. | It makes the mistake rarer, and every view later. |
 | **Also test the lead over each other machine, round by round.** | Chosen. The sum of the differences must exceed 2.33 times the root of their squares, which chance does about once in a hundred views if rounds are independent. A repeated sample has no weight. |
 
-So a verdict takes at least six rounds that agree. A machine that holds the job up in fewer than half of the rounds is not named, although its row still shows the blame.
+In a simulated job where a random machine is late in each round, the old rule named one in 867 of 2,000 views among two machines, and in 514 among eight. The test of the new rule allows fewer than 40.
+The one wrong view on real cores was not reproduced.
+
+A verdict now takes at least six rounds that agree. A machine that holds the job up in fewer than half of the rounds is not named, although its row still shows the blame.
 
 ## Cost
 
