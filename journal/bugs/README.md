@@ -157,7 +157,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpich_graph_gets_wrong_edges](mpich_graph_gets_wrong_edges.md) | fixed | On MPICH, `MPI_Dist_graph_create` gave ranks wrong edges |
 | [open_mpi_5_gather_scrambles_columns](open_mpi_5_gather_scrambles_columns.md) | fixed | Open MPI's collectives went wrong if their ranks gave different datatypes |
 | [mpich_isendrecv_replace_gives_wrong_data](mpich_isendrecv_replace_gives_wrong_data.md) | fixed | On MPICH, `MPI_Isendrecv_replace` of a subarray gave wrong data |
-| [mpi_empty_datatype_spoils_next_collective](mpi_empty_datatype_spoils_next_collective.md) | open | An empty datatype in one MPI collective spoils the next |
+| [mpi_empty_datatype_spoils_next_collective](mpi_empty_datatype_spoils_next_collective.md) | a limit | An empty datatype in one MPI collective spoils the next |
 | [mpirun_needs_ranks_errors](mpirun_needs_ranks_errors.md) | open | `sennit mpirun` fails a job whose standard error does not reach it |
 | [mpich_envnone_drops_key](mpich_envnone_drops_key.md) | open | With MPICH's `-genvnone`, the ranks do not get the job's key |
 | [fortran_refuses_empty_section](fortran_refuses_empty_section.md) | partly fixed | Fortran takes an empty section for an assumed-size array |
@@ -175,7 +175,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_wait_for_reorders_tasks](python_wait_for_reorders_tasks.md) | fixed | Tasks under `asyncio.wait_for` saw messages out of order |
 | [interrupted_commit_fails_later_writes](interrupted_commit_fails_later_writes.md) | fixed | A late machine's interrupted commit failed all writes |
 | [survive_uneven_rounds_wait_in_recv](survive_uneven_rounds_wait_in_recv.md) | fixed | A `recv` waited for a rank that was waiting to commit |
-| [old_lifes_message_arrives_after_restart](old_lifes_message_arrives_after_restart.md) | open | A killed life's message is delivered while its successor runs |
+| [old_lifes_message_arrives_after_restart](old_lifes_message_arrives_after_restart.md) | a limit | A killed life's message is delivered while its successor runs |
 | [python_closed_receive_reorders_messages](python_closed_receive_reorders_messages.md) | fixed | The message of a closed Python receive comes after a later result |
 | [own_pause_puts_error_off](own_pause_puts_error_off.md) | partly fixed | A waiter's own pause put its error off after it woke |
 | [small_answers_hide_narrowed_port](small_answers_hide_narrowed_port.md) | fixed | A blocked port went unnoticed |
@@ -192,8 +192,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [python_with_gives_bystanders_status](python_with_gives_bystanders_status.md) | fixed | Under `with sennit.join()`, `sennit run` gives a bystander's status |
 | [top_is_misled_by_standing_receive](top_is_misled_by_standing_receive.md) | fixed | A standing receive from any peer made `sennit top` blame an idle machine |
 | [waiting_destructor_gives_readers_bad_key](waiting_destructor_gives_readers_bad_key.md) | fixed | A destructor that waited gave a leaving rank's readers `bad_key` |
-| [begin_starts_second_job_behind_cut](begin_starts_second_job_behind_cut.md) | open | Behind a cut, a repeated `--begin` starts a second job |
-| [jobs_of_one_name_share_ranks](jobs_of_one_name_share_ranks.md) | open | Two jobs of one name at one root can share ranks |
+| [begin_starts_second_job_behind_cut](begin_starts_second_job_behind_cut.md) | a limit | Behind a cut, a repeated `--begin` starts a second job |
+| [jobs_of_one_name_share_ranks](jobs_of_one_name_share_ranks.md) | a limit | Two jobs of one name at one root can share ranks |
 | [python_return_from_with_hangs_job](python_return_from_with_hangs_job.md) | partly fixed | A `return` from within `with sennit.join(survive=True)` hangs the job |
 | [recover_hangs_under_other_launcher](recover_hangs_under_other_launcher.md) | open | Under another launcher, `recover` waits for a restart that does not come |
 | [unjoined_rank_costs_whole_timeout](unjoined_rank_costs_whole_timeout.md) | open | A rank that dies before joining costs the whole timeout |
@@ -250,14 +250,14 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [nccl_communicators_use_up_port_range](nccl_communicators_use_up_port_range.md) | fixed | NCCL's communicators used up a range of ports of the documented size |
 | [mpi_tests_share_session_folder](mpi_tests_share_session_folder.md) | fixed | Tests that started Open MPI 4 at the same time could hang |
 | [mpi_second_session_hangs](mpi_second_session_hangs.md) | open | On Open MPI 5, a second session can hang as it starts |
-| [mpirun_sends_default_key](mpirun_sends_default_key.md) | partly fixed | By default, `sennit mpirun` sent the job's key in the clear |
+| [mpirun_sends_default_key](mpirun_sends_default_key.md) | fixed | By default, `sennit mpirun` sent the job's key in the clear |
 | [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | open | An MPI job outlasts a machine that is lost after its last message |
 | [open_mpi_4_huge_accumulate_overruns](open_mpi_4_huge_accumulate_overruns.md) | fixed | On Open MPI 4, an accumulate of over 2 GiB crashed its target |
 | [ulfm_isendrecv_outlasts_dead_rank](ulfm_isendrecv_outlasts_dead_rank.md) | fixed | Under ULFM, `MPI_Isendrecv` waited for ever for a killed rank |
 | [ulfm_window_calls_succeed_at_dead_rank](ulfm_window_calls_succeed_at_dead_rank.md) | fixed | Under ULFM, gets, puts and atomics succeeded at a dead rank |
 | [mpich_abi_graph_gets_wrong_edges](mpich_abi_graph_gets_wrong_edges.md) | fixed | With the standard ABI, MPICH's calls were not repaired |
 | [ulfm_inter_scatter_crashes_root](ulfm_inter_scatter_crashes_root.md) | fixed | Under ULFM, `MPI_Scatter` on an intercommunicator crashed its root |
-| [fortran_hides_what_argument_is](fortran_hides_what_argument_is.md) | partly fixed | gfortran 12 describes some arguments only in part |
+| [fortran_hides_what_argument_is](fortran_hides_what_argument_is.md) | partly fixed, and a limit | gfortran 12 describes some arguments only in part |
 | [mpirun_succeeds_after_lost_daemon](mpirun_succeeds_after_lost_daemon.md) | fixed | `sennit mpirun` exited with 0 after a daemon died |
 | [no_unlisted_peers_stops_join](no_unlisted_peers_stops_join.md) | fixed | With `SENNIT_UNLISTED_PEERS=0`, `join` waited out its timeout |
 | [nan_bits_depend_on_length](nan_bits_depend_on_length.md) | fixed | The bits of a reduced NaN depended on the array's length |
@@ -355,7 +355,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [top_forgets_stopped_machine](top_forgets_stopped_machine.md) | fixed | `sennit top` dropped a stopped machine for which the job still waited |
 | [top_shows_only_one_team](top_shows_only_one_team.md) | fixed | `sennit top` showed one team as if it were the whole job |
 | [torch_all_to_all_ignores_shapes](torch_all_to_all_ignores_shapes.md) | no bug | Torch's all-to-alls do not compare shapes between ranks, nor do gloo's |
-| [torch_overheard_stores_mix](torch_overheard_stores_mix.md) | partly fixed | Whoever overheard a shared `TCPStore` could mix two jobs |
+| [torch_overheard_stores_mix](torch_overheard_stores_mix.md) | fixed | Whoever overheard a shared `TCPStore` could mix two jobs |
 | [torch_async_sparse_sum_blocks](torch_async_sparse_sum_blocks.md) | fixed | A sparse sum with `async_op=True` blocked |
 | [torch_cache_trusts_shared_parent](torch_cache_trusts_shared_parent.md) | fixed | Another user could replace the folder of the compiled back end |
 | [torch_callback_waits_for_ever](torch_callback_waits_for_ever.md) | fixed | A callback that waited for a later future hung |
