@@ -5,6 +5,7 @@ project(Sennit VERSION 0.5.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, rem
 # timed. Turn it on to change the library, as ./test does. See journal/layout.md.
 option(SENNIT_TESTS "A developer's build: the tests, the simulator, the fault lab, the benchmarks and the examples" OFF)
 option(SENNIT_LTO "Optimise the library as a whole, which makes it faster and its links slow" ON)
+option(CMAKE_UNITY_BUILD "Compile each folder as one unit, which makes a whole build faster and a rebuild of one file slower" ON)
 set(SENNIT_PLUGIN AUTO CACHE STRING "Build the libfabric provider: ON, OFF, or AUTO, if libfabric is there")
 set(SENNIT_PYTHON AUTO CACHE STRING "Build the Python package: ON, OFF, or AUTO, if its dependencies are there")
 set(SENNIT_FORTRAN AUTO CACHE STRING "Build the Fortran module: ON, OFF, or AUTO, if there is a compiler for it")
@@ -77,3 +78,4 @@ endif()
 if(SENNIT_SANITIZE MATCHES fuzzer)
   add_subdirectory(tests/fuzz)
 endif()
+include(packaging/cmake/Unity.cmake)

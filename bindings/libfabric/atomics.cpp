@@ -160,8 +160,8 @@ ssize_t update_described(Endpoint& endpoint, const fi_msg_atomic* message, std::
   return post_described(endpoint, Family::update, *message, {}, {}, flags);
 }
 
-ssize_t inject(Endpoint& endpoint, const void* operand, std::size_t count, fi_addr_t to, std::uint64_t offset,
-               std::uint64_t key, fi_datatype type, fi_op op) {
+ssize_t inject_atomic(Endpoint& endpoint, const void* operand, std::size_t count, fi_addr_t to, std::uint64_t offset,
+                      std::uint64_t key, fi_datatype type, fi_op op) {
   const fi_ioc piece = one_piece(operand, count);
   return post(endpoint, Family::update, {to, offset, key, type, op, {&piece, 1}},
               endpoint.inject_options(kind_of(Family::update)));
@@ -236,7 +236,7 @@ fi_ops_atomic atomic_table = {
     .write = Call<&update_plain>::from_c,
     .writev = Call<&update_vector>::from_c,
     .writemsg = Call<&update_described>::from_c,
-    .inject = Call<&inject>::from_c,
+    .inject = Call<&inject_atomic>::from_c,
     .readwrite = Call<&fetch_plain>::from_c,
     .readwritev = Call<&fetch_vector>::from_c,
     .readwritemsg = Call<&fetch_described>::from_c,

@@ -27,7 +27,7 @@ std::vector<Flight> overhear(DenseMachine& network, std::uint64_t bytes) {
 
 std::size_t carrier_of(DenseMachine& network) { return overhear(network, 100).at(0).to; }
 
-class BundledSizes : public testing::TestWithParam<std::tuple<std::size_t, bool>> {};
+class BundledSizes : public ::testing::TestWithParam<std::tuple<std::size_t, bool>> {};
 
 TEST_P(BundledSizes, TakeOneSendForTheMachine) {
   const auto [bytes, encrypt] = GetParam();
@@ -41,7 +41,8 @@ TEST_P(BundledSizes, TakeOneSendForTheMachine) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bundles, BundledSizes,
-                         testing::Combine(testing::Values(1, 64, 700, 1390, 1400, 1430, 1500, 8192), testing::Bool()));
+                         ::testing::Combine(::testing::Values(1, 64, 700, 1390, 1400, 1430, 1500, 8192),
+                                            ::testing::Bool()));
 
 TEST(Bundles, SegmentsFitThePathAndAllButTheLastAreOfOneSize) {
   DenseMachine network(7);

@@ -12,7 +12,7 @@ using Plan = Coalescing::Plan;
 using Plans = std::vector<Plan>;
 
 /// Plays an application, each of whose calls is followed by an absence.
-class CoalescingOfCalls : public testing::Test {
+class CoalescingOfCalls : public ::testing::Test {
  protected:
   Plan post(Duration absence) {
     ++state.posts;

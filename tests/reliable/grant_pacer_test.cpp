@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kPacedPacket = 1000;
 
-class MachinePacer : public testing::Test {
+class MachinePacer : public ::testing::Test {
  protected:
   /// Lets `pacer` grant all that it may now, and returns the bytes.
   static std::uint64_t grant(GrantPacer& pacer, Time now, Distance distance = Distance::site) {

@@ -5,7 +5,7 @@
 namespace sennit::reliable {
 namespace {
 
-class TwoSenders : public testing::Test {
+class TwoSenders : public ::testing::Test {
  protected:
   /// Each sends 5,000 packets, and has a gap in every so many. Returns whether the first then stands out.
   bool first_stands_out(std::size_t first_spacing, std::size_t second_spacing) {

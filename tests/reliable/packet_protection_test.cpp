@@ -6,7 +6,7 @@ namespace sennit::reliable {
 namespace {
 
 /// The receiving end of an encrypted session, between our incarnation 1 and the peer's incarnation 2.
-struct EncryptedSession : testing::Test {
+struct EncryptedSession : ::testing::Test {
   bool accepts(std::uint64_t packet_number) {
     std::array<std::byte, wire::Header::kBytes + wire::Cipher::kTrailerBytes> bytes{};
     wire::Cipher(key).encrypt({session.peer_nonce, session.nonce, 2, 1}, packet_number, bytes);

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using enum PathMtu::Verdict;
 
-struct JumboPath : testing::Test {
+struct JumboPath : ::testing::Test {
   JumboPath() { mtu.start(kAgreed, wire::Header::kBytes); }
 
   static constexpr std::uint16_t kAgreed = 8972;

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-class PolicedPath : public testing::Test {
+class PolicedPath : public ::testing::Test {
  protected:
   static constexpr double kFullRate = 1e9, kPolicedRate = 4e8;
 

@@ -12,7 +12,7 @@ constexpr Time kStart{100h};
 constexpr std::uint32_t kPeers = 5000;
 
 /// Two endpoints of one machine.
-struct Pacing : testing::Test {
+struct Pacing : ::testing::Test {
   Pacing() {
     for (std::uint32_t peer = 0; peer <= kPeers; ++peer) peers.intern(Address::ipv4(0x0a000000 + peer, 7000));
   }
@@ -55,8 +55,8 @@ TEST_F(Pacing, TheBudgetAlsoHoldsForPeersThatHaveNeverBeenHeard) {
   EXPECT_GT(probes_in_a_second(kStart + 2s, true), 4000);
 }
 
-class PacingBesideTheDead : public Pacing, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(, PacingBesideTheDead, testing::Bool());
+class PacingBesideTheDead : public Pacing, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, PacingBesideTheDead, ::testing::Bool());
 
 TEST_P(PacingBesideTheDead, PeersThatAreInTouchAndThoseThatAreNotLeaveEachOtherTheirProbes) {
   for (std::uint32_t each = 0; each <= kPeers; ++each) {

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class QueueGaugeTest : public testing::Test {
+class QueueGaugeTest : public ::testing::Test {
  protected:
   /// The sender's clock is `ahead` of ours. With empty queues a packet takes 25 us each way.
   double measure_us(Duration ahead, Duration waited, Duration waited_on_the_way_out = {}) {

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct Reading : testing::Test {
+struct Reading : ::testing::Test {
   ReadLag lag{8500ms};
   const Time start{100h};
 };

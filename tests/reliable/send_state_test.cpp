@@ -73,7 +73,7 @@ TEST(SendState, IdleTimeBetweenStepsIsNotMeasuredAsDelay) {
 }
 
 /// One sender of single packets, on a network with no delay, whose peer answers when it is told to.
-struct LatePeer : testing::Test {
+struct LatePeer : ::testing::Test {
   /// Returns how many probes left before the peer, which reads them all together, answered.
   int answered_after(Duration wait) {
     const Time arrived = now, answered = now + wait;

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-class DeepQueue : public testing::Test {
+class DeepQueue : public ::testing::Test {
  protected:
   static constexpr double kLinkRate = 1e9;
   static constexpr Duration kBaseRtt = 100us;

@@ -63,7 +63,7 @@ void count_owed(OscModule module, std::size_t rank, int answers) {
 
 /// `Call` tells apart those with the same arguments.
 template <class Call>
-struct Send {
+struct SendOfWindow {
   static int followed(OscModule module, int rank, const Header* header, std::size_t bytes) {
     switch (header->type) {
       case Header::kLock:
@@ -121,8 +121,8 @@ bool redirect(const void* component, const char* name) {
 
 void WindowLocks::follow(const void* component, void (*on_queued)(OscModule)) {
   note_queued = on_queued;
-  is_following = redirect<Send<struct Buffered>>(component, "ompi_osc_pt2pt_control_send") &&
-                 redirect<Send<struct Unbuffered>>(component, "ompi_osc_pt2pt_control_send_unbuffered") &&
+  is_following = redirect<SendOfWindow<struct Buffered>>(component, "ompi_osc_pt2pt_control_send") &&
+                 redirect<SendOfWindow<struct Unbuffered>>(component, "ompi_osc_pt2pt_control_send_unbuffered") &&
                  redirect<TakeGrant>(component, "ompi_osc_pt2pt_process_lock_ack") &&
                  redirect<TakeAnswer<struct Flushed>>(component, "ompi_osc_pt2pt_process_flush_ack") &&
                  redirect<TakeAnswer<struct Unlocked>>(component, "ompi_osc_pt2pt_process_unlock_ack") &&

@@ -94,7 +94,7 @@ void inject(Self& self, int to, Tag tag, py::handle data) {
   (InUse(self), GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.as<ConstIoVec>())).check();
 }
 
-void flush(Self& self, double timeout) {
+void flush_endpoint(Self& self, double timeout) {
   const InUse use(self);
   GilReleased released;
   self.endpoint().flush(timeout_from_seconds(timeout), [&] { released.check_signals(); }).check();
@@ -153,7 +153,7 @@ void define_operations(py::class_<EndpointHandle>& endpoint) {
   const py::keep_alive<0, 1> of_endpoint;
   endpoint.def("send", &send, of_endpoint)
       .def("inject", &inject)
-      .def("flush", &flush)
+      .def("flush", &flush_endpoint)
       .def("receive", &receive, of_endpoint)
       .def("peek", &peek, of_endpoint)
       .def("receive_claimed", &receive_claimed, of_endpoint)

@@ -60,12 +60,13 @@ void ContactPoints::take(const TransferResult& transfer) {
 }
 
 bool ContactPoints::follow(const Rejoined& referral) {
-  const auto fits = [this](const Member& member) { return member.fits(slots_); };
+  const auto fits = [this](const bootstrap::Member& member) { return member.fits(slots_); };
   if (referral.members.empty() || !std::ranges::all_of(referral.members, fits)) return false;
   if (membership_.standing() != Membership::Standing::candidate || (job_ != 0 && referral.job != job_)) return false;
   if (referral.epoch < referred_view_) return false;
   std::vector<membership::Member> members;
-  for (const Member& member : referral.members) members.push_back(to_member(member.rank, member.rank_address));
+  for (const bootstrap::Member& member : referral.members)
+    members.push_back(to_member(member.rank, member.rank_address));
   membership_.introduce_to(std::move(members), referral.job);
   job_ = referral.job;
   referred_view_ = referral.epoch;

@@ -15,6 +15,8 @@ foreach(bug ${bugs})
   if(NOT EXISTS ${source})
     set(source ${bug})
   endif()
+  # The linker can leave the original out only if it is an object of its own.
+  set_source_files_properties(${source} TARGET_DIRECTORY sennit_objects sennit_sim PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   add_custom_command(OUTPUT ${name}.cpp DEPENDS ${bug} ${source} mutate.cmake
     COMMAND ${CMAKE_COMMAND} -DBUG=${bug} -DSOURCE=${source} -DCOPY=${name}.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
   add_executable(mutant_${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
