@@ -54,6 +54,10 @@ TEST_P(Encrypted, SeedsBreakNoPromise) {
   EXPECT_NE(result.marks.library.dropped_replayed, 0U);
 }
 
+TEST(Wiretap, DoesNotBlameACarrierForABundleThatCameDamaged) {
+  expect_clean({.first_seed = 3000672000237, .mode = Mode::encrypted});
+}
+
 TEST(Modes, ASeedDrawsOneOfTheTwoAndNothingElseDiffers) {
   for (const auto run : {run_faults, run_survival}) {
     for (std::uint64_t seed = 1; seed <= 4; ++seed) {

@@ -83,7 +83,9 @@ void Socket::emit(const Burst& burst) {
 }
 
 void Socket::put_on_wire(Packet& packet) {
-  if (wiretap_) wiretap_->read(node_, packet.bytes);
+  // Within a host, a carrier also sends on what a bundle has brought, which the network may have damaged.
+  if (wiretap_ && world_.topology().host_of(packet.to) != world_.topology().host_of(node_))
+    wiretap_->read(node_, packet.bytes);
   world_.network.send(packet);
 }
 

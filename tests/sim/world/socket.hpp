@@ -20,7 +20,7 @@ struct SocketOptions {
   Clock clock;                       ///< by this clock, which is also the library's.
   bool has_lanes = false;
   double lane_refusal = 0;  ///< The chance that a lane must offer a burst again, so that others overtake it.
-  bool is_tapped = false;   ///< Whether a `Wiretap` reads all that it sends.
+  bool is_tapped = false;   ///< Whether a `Wiretap` reads what it sends to other hosts.
 };
 
 class Socket : public DatagramProvider, private Listener {
