@@ -1,11 +1,11 @@
-# A leaver passes nothing to paused spares if the leader dies
+# A leaver passed nothing to paused spares if the leader died
 
-**Found by** an independent test of 2399fb2c, made by a model. The bug is open.
+**Found by** an independent test of 2399fb2c, made by a model.
 
 **How it showed.** Two members got notice while both spares were paused for 4 s, and the leader was killed half way. The other member recovered and exited with 0, and the spares had no part of the checkpoint. That happened in 5 of 5 runs.
 
-**Cause,** which is a guess. A leaver asks the leader once for its list of spares, and a new leader has none until they wake and enlist again.
+**Cause.** A leaver asked the leader once for its list of spares, and a new leader has none until they wake and enlist again. Finding no heir counted as success.
 
-**Why it stays.** No fix has been tried. [The fix for a paused spare](paused_spare_gets_no_bequest.md) covers only a leader that lives.
+**Fix.** A leaver asks again until the new leader has had a peer timeout to hear of the spares. Without an heir it says to keep its disk. See [the rule](../leavers-evidence.md).
 
-**Test.** The scenario of this name is expected to fail.
+**Test.** The scenario of this name.

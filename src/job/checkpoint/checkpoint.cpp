@@ -452,7 +452,7 @@ Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options) : state_(make
   if (options.disk_every < 1) throw Error(Errc::invalid_argument, "`disk_every` must be 1 or more");
   allow(options);
   if (!state_->folder) return;
-  job.ledger()->note_folder(state_->named, options.copies);
+  job.ledger()->note_folder({state_->named, options.name, options.copies});
   state_->store.flush_with([weak = std::weak_ptr(state_)](const OnWait& on_wait) {
     if (const auto state = weak.lock()) state->flush_before_leaving(on_wait);
   });

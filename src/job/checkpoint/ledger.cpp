@@ -128,15 +128,14 @@ void Ledger::keep_parcel(Parcel parcel) {
   if (label.copies >= 0 && saved_.may_have(label.name_hash)) parcels_.try_emplace(label, std::move(parcel));
 }
 
-std::map<std::string, int> Ledger::folders() const {
+std::set<Ledger::NamedFolder> Ledger::folders() const {
   const std::scoped_lock lock(mutex_);
   return folders_;
 }
 
-void Ledger::note_folder(const std::string& named, int copies) {
+void Ledger::note_folder(NamedFolder folder) {
   const std::scoped_lock lock(mutex_);
-  int& most = folders_[named];
-  most = std::max(most, copies);
+  folders_.insert(std::move(folder));
 }
 
 void Ledger::note_machine(std::uint32_t rank, std::uint32_t machine) {

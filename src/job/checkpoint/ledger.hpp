@@ -13,6 +13,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 
 #include "job/checkpoint/parcel.hpp"
@@ -76,9 +77,15 @@ class Ledger {
   std::map<std::uint64_t, Flush> due_flushes() const;
   void keep_parcel(Parcel parcel);
 
-  /// Each folder that a checkpoint of this process has named, with the most `copies` that any has asked for there.
-  std::map<std::string, int> folders() const;
-  void note_folder(const std::string& named, int copies);
+  struct NamedFolder {
+    auto operator<=>(const NamedFolder&) const = default;
+
+    std::string path, checkpoint;
+    int copies = 0;
+  };
+  /// The folder of each checkpoint that this process has ever made.
+  std::set<NamedFolder> folders() const;
+  void note_folder(NamedFolder folder);
 
   /// The job notes each rank's `MachineId` here, for the placement of copies.
   void note_machine(std::uint32_t rank, std::uint32_t machine);
@@ -109,7 +116,7 @@ class Ledger {
   std::map<std::uint64_t, bool> claimed_;         ///< The names that have a claim, and whether each is flushed.
   std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
   std::map<ParcelLabel, Parcel> parcels_;
-  std::map<std::string, int> folders_;
+  std::set<NamedFolder> folders_;
   std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.

@@ -17,11 +17,16 @@ constexpr Tag kQuestionTag = bootstrap::kWatchTag + 3;
 constexpr Tag answer_tag(std::uint32_t serial) { return Tag{serial} << 32 | (kQuestionTag + 1); }
 
 // Once it has notice, it may have listed what it must pass on itself. So it looks again when the file is in its place.
-Message inherit(ConstBytes question) {
+Message answer_as_heir(DiskLoans::Topic topic, ConstBytes question) {
   Message answer;
-  if (notice() == Notice::none) answer = checkpoint::take_bequest(question);
-  if (notice() != Notice::none) throw std::system_error(DiskLoans::kGoing, std::generic_category());
-  return answer;
+  if (notice() == Notice::none) {
+    answer = topic == DiskLoans::Topic::bequest
+                 ? checkpoint::answer_with([&] { return checkpoint::take_bequest(question); })
+                 : checkpoint::answer_from_disk(question);
+  }
+  if (notice() == Notice::none) return answer;
+  return checkpoint::answer_with(
+      []() -> Message { throw std::system_error(DiskLoans::kGoing, std::generic_category()); });
 }
 
 }  // namespace
@@ -41,8 +46,12 @@ std::vector<Member> members_and_spares(const membership::View& view, ConstBytes 
 }
 
 DiskLoans::DiskLoans(bootstrap::Mailbox& mailbox, const membership::Membership& membership, std::uint32_t slots,
-                     std::function<void()> wake)
-    : mailbox_(mailbox), membership_(membership), slots_(slots), errands_("sennit-lender", std::move(wake)) {
+                     const checkpoint::Ledger& ledger, std::function<void()> wake)
+    : mailbox_(mailbox),
+      membership_(membership),
+      slots_(slots),
+      folders_(ledger),
+      errands_("sennit-lender", std::move(wake)) {
   listen();
 }
 
@@ -61,8 +70,26 @@ std::future<TransferResult> DiskLoans::ask(const Address& monitor, Topic topic, 
   return open_[serial_].get_future();
 }
 
+std::future<TransferResult> DiskLoans::greet(const Address& monitor, std::size_t most_bytes) {
+  auto answer = ask(monitor, Topic::greeting, greeting(checkpoint::kMostQuestionBytes), most_bytes);
+  greetings_.insert(serial_);
+  return answer;
+}
+
+Message DiskLoans::greeting(std::size_t most_bytes) const {
+  Message message(sizeof(Greeting));
+  const bool has_all = folders_.append_to(message, most_bytes);
+  store(message.data(), Greeting{notice() != Notice::none, leaving_since_, has_all});
+  return message;
+}
+
+void DiskLoans::hear(ConstBytes greeting) {
+  if (greeting.size() >= sizeof(Greeting)) folders_.hear(JobFolders::parse(greeting.subspan(sizeof(Greeting))));
+}
+
 void DiskLoans::take(const TransferResult& transfer) {
   const auto close = [&](std::uint32_t serial) {
+    if (greetings_.erase(serial) != 0 && transfer.status.ok()) hear(*transfer.message);
     if (const auto question = open_.extract(serial)) question.mapped().set_value(transfer);
   };
   if (transfer.received(answer_tag(transfer.tag >> 32))) close(transfer.tag >> 32);
@@ -75,18 +102,24 @@ void DiskLoans::take(const TransferResult& transfer) {
 void DiskLoans::answer(const Address& asker, const std::shared_ptr<Message>& message) {
   const auto [topic, serial] = load<Header>(message->data());
   const ConstBytes question = ConstBytes(*message).subspan(sizeof(Header));
-  if (topic == Topic::disk || topic == Topic::bequest) {
-    const std::string named =
-        topic == Topic::disk ? checkpoint::named_in_loan(question) : checkpoint::named_in_bequest(question);
-    if (!named.empty() && folders_.size() < membership::SavedNames::kMost) folders_.insert(named);
-    const auto look = [message, question, is_bequest = topic == Topic::bequest] {
-      return is_bequest ? checkpoint::answer_with([&] { return inherit(question); })
-                        : checkpoint::answer_from_disk(question);
+  if (topic == Topic::disk || topic == Topic::bequest || topic == Topic::heirs_disk) {
+    if (topic == Topic::disk) folders_.hear(std::array{JobFolders::Entry{.path = checkpoint::named_in_loan(question)}});
+    const auto look = [message, question, asked = topic] {
+      return asked == Topic::disk ? checkpoint::answer_from_disk(question) : answer_as_heir(asked, question);
     };
     return owed_.push_back({asker, answer_tag(serial), errands_.post(look)});
   }
   Message reply;
-  if (topic == Topic::spares) {
+  if (topic == Topic::greeting) {
+    hear(question);
+    reply = greeting(SIZE_MAX);
+    // The greeter learns whether this process now knows all of its folders.
+    if (question.size() >= sizeof(Greeting)) {
+      auto own = load<Greeting>(reply.data());
+      own.has_all_folders = load<Greeting>(question.data()).has_all_folders;
+      store(reply.data(), own);
+    }
+  } else if (topic == Topic::spares) {
     for (const auto& [slot, spare] : enlisted_) std::ranges::copy(bytes_of(spare), std::back_inserter(reply));
   } else if (question.size() == sizeof(membership::Member)) {
     if (const auto spare = load<membership::Member>(question.data()); spare.slot < slots_)
@@ -98,7 +131,20 @@ void DiskLoans::answer(const Address& asker, const std::shared_ptr<Message>& mes
 Time DiskLoans::run(Time now) {
   for (; !owed_.empty() && is_ready(owed_.front().answer); owed_.pop_front())
     mailbox_.send(owed_.front().asker, owed_.front().tag, owed_.front().answer.get());
+  follow_view(now);
   return enlist(now);
+}
+
+void DiskLoans::follow_view(Time now) {
+  const membership::View* view = membership_.view().get();
+  if (view == nullptr || view->members.empty()) return;
+  met_job_ = std::min(met_job_, now);
+  if (first_member_ && first_member_ != view->members.front()) first_member_changed_ = now;
+  first_member_ = view->members.front();
+  if (membership_.standing() != membership::Membership::Standing::member || std::exchange(was_member_, true)) return;
+  const auto is_older = [&](const Member& each) { return std::ranges::count(view->admitted, each.slot) == 0; };
+  const auto older = std::ranges::find_if(view->members, is_older);
+  if (!is_older(membership_.self()) && older != view->members.end()) greet(older->monitor);
 }
 
 Time DiskLoans::enlist(Time now) {
@@ -114,6 +160,7 @@ Time DiskLoans::enlist(Time now) {
   if (enlisted_with_ == first) return kNever;
   if (now < next_enlisting_) return next_enlisting_;
   enlisting_ = ask(first.monitor, Topic::enlisting, bytes_of(membership_.self()), 0);
+  greet(first.monitor);
   enlisted_with_ = first;
   return kNever;
 }

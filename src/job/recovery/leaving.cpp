@@ -58,21 +58,19 @@ bool hand_copies_on(checkpoint::Ledger& ledger, Monitor& monitor, std::span<cons
 }
 
 // A garbage collector destroys a checkpoint at another time on each rank, so they agree on each name in turn.
-bool flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const OnWait& on_wait) {
-  bool has_flushed = true;
+void flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const OnWait& on_wait) {
   for (auto flushes = job.ledger->due_flushes();;) {
     const std::uint64_t own = flushes.empty() ? 0 : flushes.rbegin()->first;
     std::array<std::uint64_t, 3> vote{flushes.empty() ? 1U : 0U, own, ~own};
     run({Collective::Kind::all_reduce, vote, vote, ReduceOp::max});
     const auto [some_have_none, highest, inverted_lowest] = vote;
-    if (some_have_none != 0) return has_flushed;
+    if (some_have_none != 0) return;
     try {
       if (const auto flush = flushes.extract(highest); highest == ~inverted_lowest) flush.mapped()(on_wait);
     } catch (const PeerFailed&) {
       throw;
     } catch (const Error& error) {
       if (error.code() != Errc::system || job.leaving.size() == job.size) throw;
-      has_flushed = false;
     }
   }
 }

@@ -20,8 +20,8 @@ bool hand_copies_on(checkpoint::Ledger& ledger, Monitor& monitor, std::span<cons
                     const checkpoint::Leavers& leavers);
 
 /// A collective: makes the last version of each checkpoint with a folder durable. Only if all ranks leave is a disk's
-/// failure thrown. Otherwise this returns false.
-bool flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const OnWait& on_wait);
+/// failure thrown. Otherwise the leavers still have their files to give.
+void flush_checkpoints(bootstrap::JobState& job, const RunCollective& run, const OnWait& on_wait);
 
 /// A collective: whether any checkpoint has a version, and no folder from which a later job could go on.
 bool saves_only_in_memory(bootstrap::JobState& job, const RunCollective& run);

@@ -12,19 +12,24 @@ class LeavingDisk {
   using Occasion = std::optional<std::uint32_t>;
 
   LeavingDisk(bootstrap::JobState& job, Monitor& monitor) : job_(job), monitor_(monitor) {}
+  LeavingDisk(const LeavingDisk&) = delete;
+  /// Warns if this process has had notice, and the job has ended before it could leave.
+  ~LeavingDisk();
 
-  /// Passes this disk's checkpoints on, if this is a spare, or the first of its team's ranks here and all of those
-  /// leave. The team's own are left out if it `has_flushed` them to disks that stay. Returns whether that is done in
-  /// time.
-  bool hand_on(Occasion occasion, const membership::SlotSet& leavers, bool has_flushed, Duration longest);
-  /// Once that is so, this throws if the disk must be kept.
-  void check(Occasion occasion) const;
+  /// Settles every checkpoint in the job's folders on this disk, unless another process here will. The `leavers` are
+  /// the members that leave with this one, and itself. Returns whether the verdict is in in time.
+  bool hand_on(Occasion occasion, const membership::SlotSet& leavers, Duration longest);
+  /// Call as the process enters an epoch, in which it may write to the disk again.
+  void stay();
+  /// Call as the process leaves. If the disk must be kept, this says so: by an error if machines stay, and otherwise in
+  /// the log and by the status of an unfinished job.
+  void check(Occasion occasion);
 
  private:
   bootstrap::JobState& job_;
   Monitor& monitor_;
-  /// By the occasion and `has_flushed`. Only the job's end waits for one that a stalled disk holds up.
-  std::map<std::pair<Occasion, bool>, Bequests> bequests_;
+  bool is_checked_ = false;
+  std::map<Occasion, Bequests> bequests_;  ///< Only the job's end waits for one that a stalled disk holds up.
 };
 
 }  // namespace sennit::recovery

@@ -41,7 +41,7 @@ Monitor::Monitor(Fabric& fabric, Options options)
   if (options_.contact_points) {
     contact_points_.emplace(fabric, mailbox_, membership_, *options_.contact_points);
     hand_over_.emplace(mailbox_, membership_, *options_.ledger);
-    disk_loans_.emplace(mailbox_, membership_, options_.slots, [this] { wake_.add(1); });
+    disk_loans_.emplace(mailbox_, membership_, options_.slots, *options_.ledger, [this] { wake_.add(1); });
   }
   mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
   wake_.descriptor();

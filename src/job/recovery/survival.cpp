@@ -237,16 +237,19 @@ void Survival::throw_unless_needed() {
     if (const std::optional<Error> loss = note_job_end(job_.record, *ending)) throw Error(*loss);
     throw NotNeeded();
   }
-  if (is_spare && notice() != Notice::none && disk_.hand_on({}, {}, false, kOnWaitPeriod)) leave_as_spare();
+  if (is_spare && notice() != Notice::none) leave_as_spare();
 }
 
 // A restart's status stands for that of its failed predecessor. So it is 0 only if the job has outlived that failure.
 void Survival::leave_as_spare() {
-  disk_.check({});
-  if (!is_restart_ || monitor_.ask(&Membership::is_awaited)) throw NotNeeded();
   must_leave_by_ = std::min(must_leave_by_, deadline_after(now(), job_.fabric.settings().peer_timeout));
-  if (now() >= must_leave_by_)
-    throw Error(Errc::written_off, "cannot join the job: this restart has had notice, and no member answers");
+  const bool is_due = now() >= must_leave_by_;
+  if ((!is_due && !monitor_.ask(&Membership::view)) || !disk_.hand_on({}, {}, kOnWaitPeriod)) return;
+  const bool may_succeed = !is_restart_ || monitor_.ask(&Membership::is_awaited);
+  if (!may_succeed && !is_due) return;
+  disk_.check({});
+  if (may_succeed) throw NotNeeded();
+  throw Error(Errc::written_off, "cannot join the job: this restart has had notice, and no member answers");
 }
 
 void Survival::register_rank(const JoinWait& wait) {
@@ -401,6 +404,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
     };
   });
   borrower_.enter_epoch();
+  disk_.stay();
   // Nothing below may throw, since a repeated call reports who has been lost since `view_`.
   view_ = std::move(view);
   ranks_ = std::move(ranks);
@@ -499,14 +503,13 @@ std::vector<membership::Member> Survival::ranks_among(const membership::SlotSet&
 }
 
 bool Survival::secure_checkpoints(const membership::SlotSet& leavers, const OnWait& on_wait) {
-  const bool has_flushed = flush_checkpoints(job_, in_world(on_wait), on_wait);
+  flush_checkpoints(job_, in_world(on_wait), on_wait);
   const std::vector<membership::Member> staying = ranks_among(view_->slots() - leavers);
   takes_last_copies_ = staying.empty() && saves_only_in_memory(job_, in_world(on_wait));
   if (!is_leaving_) return true;
   const auto is_over = [this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; };
   bool is_passed_on = false;
-  while (!(is_passed_on = disk_.hand_on(epoch_, leavers, has_flushed && !staying.empty(), kOnWaitPeriod)) &&
-         !monitor_.ask(is_over))
+  while (!(is_passed_on = disk_.hand_on(epoch_, leavers, kOnWaitPeriod)) && !monitor_.ask(is_over))
     InOnWait::call(on_wait);
   if (!is_passed_on || staying.empty()) return is_passed_on;
   for (int round = 0; !hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, job_.leaving}); ++round) {
@@ -631,7 +634,7 @@ bool Survival::follow_notice() {
   std::vector<membership::Slot> slots;
   for (const membership::Member& each : ranks_) slots.push_back(each.slot);
   const bool is_passed_on =
-      disk_.hand_on(epoch_, membership::SlotSet::of_all(std::move(slots)) - *heirs, false, Duration::zero());
+      disk_.hand_on(epoch_, membership::SlotSet::of_all(std::move(slots)) - *heirs, Duration::zero());
   if (step == Step::leave && is_needless && is_passed_on) {
     is_leaving_ = true;
     monitor_.with_membership([this](Membership& each) { each.dismiss(membership::SlotSet::of(slot_), epoch_); });

@@ -65,7 +65,7 @@ class Survival {
   /// For a process that the job does not start with, and that therefore has nothing to tell the bootstrap server.
   void find_job_as_spare(const bootstrap::JoinWait& wait);
   void throw_unless_needed();
-  /// Obeys notice. It returns only while a restart has yet to learn whether its job lives.
+  /// Obeys notice. It returns while this process still looks for its job, or hands its files on.
   void leave_as_spare();
   void follow_views(Status status = {}) noexcept;
   /// The size to which the team may grow, if the program has asked for this one.
@@ -129,7 +129,7 @@ class Survival {
   std::uint32_t wanted_size_ = 0;
   bool is_leaving_ = false, has_left_ = false;
   bool takes_last_copies_ = false;  ///< Whether all ranks leave, and a checkpoint is only in memory.
-  Time must_leave_by_ = kNever;     ///< When a restart that has had notice stops looking for its job.
+  Time must_leave_by_ = kNever;     ///< When a spare that has had notice stops looking for its job.
   const bool is_restart_ = job_.record.read().has_value();  ///< Whether the rank's last process has left a record.
   std::optional<Time> found_dead_;  ///< Since when all the members that this candidate was referred to have been gone.
   /// Whether this process has found the job. Until it has, `join` uses the job's endpoints.

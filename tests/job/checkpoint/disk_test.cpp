@@ -326,15 +326,19 @@ TEST(OnDisk, ABequestReplacesNoFileAndStaysBelowTheNamedFolder) {
   run(fmt::format("job 0 {0} save; job 0 {0}/other save", named.string()));
   const auto inodes = [&] { return shell(fmt::format("find {} -printf '%i %p\\n' | sort", named.string())).output; };
   const std::string before = inodes();
-  // The heir has this very disk, so the answer to the offer is changed to ask for every file.
+  // The heir has this very disk, so its answer is changed to say that it has no file.
   const auto bequeath = [&](const checkpoint::Path& folder) {
-    bool is_offer = true;
-    checkpoint::bequeath(named, folder, false, [&](auto questions, std::size_t /*answer_bytes*/) {
+    int questions_put = 0;
+    checkpoint::HeirsFolder heir(named, folder, [&](auto questions, std::size_t /*answer_bytes*/) {
       bootstrap::Message answer;
       for (const bootstrap::Message& question : questions) answer = checkpoint::take_bequest(question);
-      if (std::exchange(is_offer, false)) std::ranges::fill(answer, std::byte{1});
+      if (questions_put++ == 0) std::ranges::fill(answer, std::byte{0});
       return answer;
     });
+    checkpoint::KernelFileSystem own(named);
+    const checkpoint::WriteId id = checkpoint::Listing(own, folder).latest_committed();
+    EXPECT_TRUE(heir.give(own, checkpoint::files_of(own, folder, id), id, false));
+    EXPECT_GT(questions_put, 2);
   };
   bequeath(named / "checkpoint");
   EXPECT_EQ(inodes(), before);

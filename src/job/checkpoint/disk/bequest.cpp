@@ -3,36 +3,44 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/byte_order.hpp"
 #include "base/secret.hpp"
 #include "job/checkpoint/disk/borrowed_disk.hpp"
 
 namespace sennit::checkpoint {
+
+/// The named folder follows, then the checkpoint's, and then the bytes of a piece.
+struct HeirsFolder::Question {
+  enum class Step : std::uint64_t {
+    look,     ///< The answer is a `Look`.
+    present,  ///< The answer has a byte for each of the version's files, which is 1 if the heir has one of that name.
+    intact,   ///< The answer is a byte, which is 1 if a restore would take the heir's file.
+    room,     ///< The answer is a `Room`.
+    piece,    ///< Adds to a file, under a name of its own.
+    synced_piece,
+    end,  ///< Syncs that file, and puts it into its place.
+  } step;
+  VersionFile file{};
+  std::uint64_t token = 0;         ///< A number that no other process uses.
+  std::uint64_t is_committed = 0;  ///< Whether any disk commits the version.
+  std::uint64_t size_bytes = 0;    ///< That of the whole file.
+  std::uint64_t offset = 0;        ///< That of the piece.
+  std::uint32_t named_bytes = 0, folder_bytes = 0;
+};
+
 namespace {
 
 using bootstrap::Message;
 using Kind = Entry::Kind;
+using BequestStep = HeirsFolder::Question::Step;
 
 constexpr std::size_t kMostPiecesAtOnce = 64;
 // No answer waits for more than this to reach the disk, so a large file does not make its heir seem stalled.
 constexpr std::uint64_t kMostUnsyncedBytes = 64 << 20;
 
-/// The named folder follows, then the checkpoint's, and then the bytes of a piece.
-struct Question {
-  enum class Step : std::uint64_t {
-    offer,  ///< The answer has a byte for each of the version's files, which is 1 if the heir wants it.
-    room,   ///< The answer is a `Room`.
-    piece,  ///< Adds to a file, under a name of its own.
-    synced_piece,
-    end,  ///< Syncs that file, and puts it into its place.
-  } step;
-  WriteId id;
-  std::uint64_t file = 0;        ///< 0 for the ancestry, or a part's number plus one.
-  std::uint64_t token = 0;       ///< A number that no other process uses.
-  std::uint64_t size_bytes = 0;  ///< That of the whole file.
-  std::uint32_t named_bytes = 0, folder_bytes = 0;
-};
+constinit std::atomic<std::uint64_t> inherited_bytes = 0;
 
 struct Room {
   std::uint64_t free_bytes = UINT64_MAX;
@@ -54,41 +62,17 @@ Path take_path(ConstBytes& bytes, std::size_t count) {
   return text;
 }
 
-std::string name_of(std::uint64_t file) { return file == 0 ? kAncestryFile : file_name_of(file - 1); }
-
-Message message_of(Question question, const Path& named, const Path& folder) {
-  question.named_bytes = named.native().size();
-  question.folder_bytes = folder.native().size();
-  const std::string paths = named.native() + folder.native();
-  Message message(sizeof question + paths.size());
-  require(message.size() < kMostQuestionBytes, std::errc::filename_too_long);
-  store(message.data(), question);
-  std::ranges::copy(std::as_bytes(std::span(paths)), message.begin() + sizeof question);
-  return message;
+template <class Plain>
+Message as_message(const Plain& value) {
+  const ConstBytes bytes = bytes_of(value);
+  return {bytes.begin(), bytes.end()};
 }
 
-bool has_files(const Entry& entry) {
-  return entry.kind == Kind::partial || entry.kind == Kind::written || entry.kind == Kind::committed ||
-         entry.kind == Kind::discarded;
-}
-
-/// By their names, the paths of the version's files on this disk.
-std::map<std::string, Path> files_of(FileSystem& files, const Path& folder, const WriteId& id) {
-  std::map<std::string, Path> found;
-  for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) {
-    const Path version = folder / Entry{id, kind}.name();
-    for (const std::string& name : files.list(version)) found[name] = version / name;
-  }
-  return found;
-}
-
-Message wanted_files(FileSystem& files, const Path& folder, const WriteId& id) {
-  // The files come first, since a running team removes them once it has committed a later version.
-  const std::map<std::string, Path> present = files_of(files, folder, id);
-  Message wanted(id.parts + 1, std::byte{0});
-  if (Listing(files, folder).latest_committed() > id) return wanted;
-  for (std::size_t file = 0; file < wanted.size(); ++file) wanted[file] = std::byte{!present.contains(name_of(file))};
-  return wanted;
+bool has_intact(FileSystem& files, const Path& folder, const VersionFile& file) try {
+  if (file.number == 0) return Ancestry::read(files, folder, file.id).has_value();
+  return StoredPart(files, folder, file.id, file.number - 1).read().has_value();
+} catch (const std::system_error&) {
+  return false;
 }
 
 /// Only a team that writes to a disk leaves a claim there. It needs room for two versions.
@@ -97,7 +81,7 @@ std::uint64_t reserve_of(FileSystem& files, const Path& folder) {
   if (std::ranges::count(listing.entries, Kind::claim, &Entry::kind) == 0) return 0;
   std::uint64_t largest = 0, all = 0;
   for (const Entry& entry : listing.entries) {
-    if (!has_files(entry)) continue;
+    if (!is_version_folder(entry) && entry.kind != Kind::partial) continue;
     std::uint64_t bytes = 0;
     for (const std::string& name : files.list(folder / entry.name())) {
       if (const std::unique_ptr<OpenFile> file = files.open(folder / entry.name() / name)) bytes += file->size_bytes();
@@ -143,25 +127,57 @@ void remove_replaced(FileSystem& files, const Path& folder, const WriteId& id) {
   }
 }
 
-void send_file(OpenFile& file, Question question, const Path& named, const Path& folder, const AskHeir& ask) {
-  question.size_bytes = file.size_bytes();
-  std::vector<Message> pieces;
-  for (std::uint64_t sent = 0, synced = 0; sent < question.size_bytes;) {
-    if (pieces.size() == kMostPiecesAtOnce) ask(std::exchange(pieces, {}), 0);
-    if (sent - synced >= kMostUnsyncedBytes) synced = sent;
-    question.step = sent != 0 && synced == sent ? Question::Step::synced_piece : Question::Step::piece;
-    Message& piece = pieces.emplace_back(message_of(question, named, folder));
-    const std::size_t count = std::min(question.size_bytes - sent, kMostQuestionBytes - piece.size());
-    piece.resize(piece.size() + count);
-    file.read(sent, Bytes(piece).last(count));
-    sent += count;
+void add_piece(KernelFileSystem& files, const Path& folder, const HeirsFolder::Question& asked, ConstBytes piece) {
+  const WriteId& id = asked.file.id;
+  Path version = folder_to_add_to(files, folder, id);
+  if (asked.is_committed == 0 && version.filename() == Entry{id, Kind::committed}.name())
+    version = folder / Entry{id, Kind::discarded}.name();
+  const Path file = version / asked.file.name(), unfinished = fmt::format("{}.{:016x}", file.string(), asked.token);
+  try {
+    // The pieces that follow a failed one must not take the room from another leaver.
+    require(asked.offset == 0 || files.open(unfinished), std::errc::io_error);
+    if (asked.offset == 0) make_folders(files, version);
+    files.append(unfinished, piece);
+    inherited_bytes += piece.size();
+    if (asked.step == BequestStep::piece) return;
+    files.write(unfinished, {}, {});
+    if (asked.step == BequestStep::synced_piece) return;
+    const std::unique_ptr<OpenFile> whole = files.open(unfinished);
+    require(whole && whole->size_bytes() == asked.size_bytes, std::errc::io_error);
+    // Another leaver may have been quicker.
+    has_intact(files, folder, asked.file) ? files.remove(unfinished) : files.rename(unfinished, file);
+  } catch (const std::system_error&) {
+    files.remove(unfinished);
+    throw;
   }
-  question.step = Question::Step::end;
-  pieces.push_back(message_of(question, named, folder));
-  ask(pieces, 0);
+  files.sync(version);
+  if (asked.is_committed != 0) files.make_file(folder / Entry{id, Kind::mark}.name());
+  sync_folders_above(files, version);
+  if (asked.is_committed != 0) remove_replaced(files, folder, id);
 }
 
 }  // namespace
+
+std::string VersionFile::name() const { return number == 0 ? kAncestryFile : file_name_of(number - 1); }
+
+std::map<VersionFile, Path> files_of(FileSystem& files, const Path& folder, const WriteId& id) {
+  std::map<std::string, Path> paths;
+  for (const Kind kind : {Kind::written, Kind::discarded, Kind::committed}) {
+    const Path version = folder / Entry{id, kind}.name();
+    for (const std::string& name : files.list(version)) paths[name] = version / name;
+  }
+  std::map<VersionFile, Path> found;
+  for (VersionFile file{id}; file.number <= id.parts && found.size() < paths.size(); ++file.number) {
+    if (const auto path = paths.find(file.name()); path != paths.end()) found.emplace(file, path->second);
+  }
+  return found;
+}
+
+bool is_version_folder(const Entry& entry) {
+  return entry.kind == Kind::written || entry.kind == Kind::committed || entry.kind == Kind::discarded;
+}
+
+Path probe_in(const Path& folder, std::uint64_t token) { return folder / fmt::format("leaver-{:016x}", token); }
 
 std::vector<Path> checkpoints_in(ReadableFiles& files, const Path& team) {
   std::vector<Path> folders;
@@ -177,79 +193,101 @@ std::map<std::uint64_t, Path> teams_in(ReadableFiles& files, const Path& named) 
   return teams;
 }
 
-Bequest bequeath(const Path& named, const Path& folder, bool may_cramp, const AskHeir& ask) {
-  KernelFileSystem files(named);
-  const WriteId id = Listing(files, folder).latest_committed();
-  const std::map<std::string, Path> own = files_of(files, folder, id);
-  if (own.empty()) return Bequest::needless;
-  const auto answer_to = [&](Question::Step step, std::size_t answer_bytes) {
-    Message answer = ask(std::array{message_of({step, id}, named, folder)}, answer_bytes);
-    require(answer.size() == answer_bytes);
-    return answer;
-  };
-  const Message wanted = answer_to(Question::Step::offer, id.parts + 1);
-  const auto for_each_wanted = [&](const auto& use) {
-    for (std::size_t number = 0; number < wanted.size(); ++number) {
-      if (wanted[number] == std::byte{0} || !own.contains(name_of(number))) continue;
-      if (const std::unique_ptr<OpenFile> file = files.open(own.at(name_of(number)))) use(number, *file);
-    }
-  };
-  std::uint64_t bytes = 0;
-  for_each_wanted([&](std::size_t /*number*/, OpenFile& file) { bytes += file.size_bytes(); });
-  if (bytes == 0) return Bequest::taken;
-  const auto room = load<Room>(answer_to(Question::Step::room, sizeof(Room)).data());
-  require(bytes <= room.free_bytes, std::errc::no_space_on_device);
-  if (room.free_bytes - bytes < room.reserved_bytes && !may_cramp) return Bequest::cramped;
-  for_each_wanted([&](std::size_t number, OpenFile& file) {
-    send_file(file, {Question::Step::piece, id, number, unguessable_number()}, named, folder, ask);
-  });
-  return Bequest::taken;
+Message HeirsFolder::message_of(Question question) const {
+  question.named_bytes = named_.native().size();
+  question.folder_bytes = folder_.native().size();
+  const std::string paths = named_.native() + folder_.native();
+  Message message = as_message(question);
+  std::ranges::copy(std::as_bytes(std::span(paths)), std::back_inserter(message));
+  require(message.size() < kMostQuestionBytes, std::errc::filename_too_long);
+  return message;
 }
 
-Path named_in_bequest(ConstBytes question) try {
-  const auto asked = load<Question>(take(question, sizeof(Question)));
-  return take_path(question, asked.named_bytes);
-} catch (const std::system_error&) {
-  return {};
+Message HeirsFolder::ask(const Question& question, std::size_t answer_bytes) {
+  Message answer = ask_(std::array{message_of(question)}, answer_bytes);
+  require(answer.size() == answer_bytes);
+  return answer;
+}
+
+HeirsFolder::Look HeirsFolder::look(std::uint64_t probe_token) {
+  return load<Look>(ask({.step = BequestStep::look, .token = probe_token}, sizeof(Look)).data());
+}
+
+// One file at a time, so that the heir's other askers get their turns.
+VersionFiles HeirsFolder::intact_files(const WriteId& id, const std::function<bool(const VersionFile&)>& wanted) {
+  const Message present = ask({BequestStep::present, {id}}, id.parts + 1);
+  VersionFiles intact;
+  for (VersionFile file{id}; file.number < present.size(); ++file.number) {
+    if (present[file.number] != std::byte{0} && wanted(file) && ask({BequestStep::intact, file}, 1)[0] != std::byte{0})
+      intact.insert(file);
+  }
+  return intact;
+}
+
+bool HeirsFolder::give(FileSystem& own, const std::map<VersionFile, Path>& files, const WriteId& latest,
+                       bool may_cramp) {
+  std::map<VersionFile, Path> lacking = files;
+  std::set<WriteId> versions;
+  for (const auto& [file, path] : files) versions.insert(file.id);
+  for (const WriteId& id : versions) {
+    for (const VersionFile& file : intact_files(id, [&](const VersionFile& each) { return files.contains(each); }))
+      lacking.erase(file);
+  }
+  if (lacking.empty()) return true;
+  const auto opened = [&](const Path& path) {
+    std::unique_ptr<OpenFile> file = own.open(path);
+    require(file != nullptr, std::errc::no_such_file_or_directory);
+    return file;
+  };
+  std::uint64_t bytes = 0;
+  for (const auto& [file, path] : lacking) bytes += opened(path)->size_bytes();
+  const auto room = load<Room>(ask({BequestStep::room}, sizeof(Room)).data());
+  require(bytes <= room.free_bytes, std::errc::no_space_on_device);
+  if (room.free_bytes - bytes < room.reserved_bytes && !may_cramp) return false;
+  for (const auto& [file, path] : lacking)
+    send(*opened(path), {BequestStep::piece, file, unguessable_number(), file.id <= latest});
+  return true;
+}
+
+void HeirsFolder::send(OpenFile& file, Question question) {
+  question.size_bytes = file.size_bytes();
+  std::vector<Message> pieces;
+  for (std::uint64_t sent = 0, synced = 0; sent < question.size_bytes;) {
+    if (pieces.size() == kMostPiecesAtOnce) ask_(std::exchange(pieces, {}), 0);
+    if (sent - synced >= kMostUnsyncedBytes) synced = sent;
+    question.step = sent != 0 && synced == sent ? BequestStep::synced_piece : BequestStep::piece;
+    question.offset = sent;
+    Message& piece = pieces.emplace_back(message_of(question));
+    const std::size_t count = std::min(question.size_bytes - sent, kMostQuestionBytes - piece.size());
+    piece.resize(piece.size() + count);
+    file.read(sent, Bytes(piece).last(count));
+    sent += count;
+  }
+  question.step = BequestStep::end;
+  question.offset = question.size_bytes;
+  pieces.push_back(message_of(question));
+  ask_(pieces, 0);
 }
 
 Message take_bequest(ConstBytes question) {
-  const auto asked = load<Question>(take(question, sizeof(Question)));
+  const auto asked = load<HeirsFolder::Question>(take(question, sizeof(HeirsFolder::Question)));
   const Path named = take_path(question, asked.named_bytes), folder = take_path(question, asked.folder_bytes);
-  const WriteId& id = asked.id;
-  require(id.is_possible() && asked.file <= id.parts && is_checkpoint_below(named, folder));
+  require(is_checkpoint_below(named, folder));
   KernelFileSystem files(named);
-  if (asked.step == Question::Step::offer) return wanted_files(files, folder, id);
-  if (asked.step == Question::Step::room) {
-    Message answer(sizeof(Room));
-    store(answer.data(), room_for(files, named, folder));
-    return answer;
+  if (asked.step == BequestStep::room) return as_message(room_for(files, named, folder));
+  if (asked.step == BequestStep::look) {
+    const std::string probe = probe_in(folder, asked.token).filename();
+    return as_message(HeirsFolder::Look{std::ranges::count(files.list(folder), probe) != 0, inherited_bytes});
   }
-
-  const Path version = folder_to_add_to(files, folder, id), file = version / name_of(asked.file);
-  const Path unfinished = fmt::format("{}.{:016x}", file.string(), asked.token);
-  try {
-    make_folders(files, version);
-    files.append(unfinished, question);
-    if (asked.step == Question::Step::piece) return {};
-    files.write(unfinished, {}, {});
-    if (asked.step == Question::Step::synced_piece) return {};
-    const std::unique_ptr<OpenFile> whole = files.open(unfinished);
-    require(whole && whole->size_bytes() == asked.size_bytes, std::errc::io_error);
-    // Another leaver may have been quicker.
-    if (files_of(files, folder, id).contains(name_of(asked.file))) {
-      files.remove(unfinished);
-    } else {
-      files.rename(unfinished, file);
-    }
-  } catch (const std::system_error&) {
-    files.remove(unfinished);
-    throw;
+  const WriteId& id = asked.file.id;
+  require(id.is_possible() && asked.file.number <= id.parts);
+  if (asked.step == BequestStep::intact) return {std::byte{has_intact(files, folder, asked.file)}};
+  if (asked.step == BequestStep::present) {
+    Message present(id.parts + 1, std::byte{0});
+    for (const auto& [file, path] : files_of(files, folder, id)) present[file.number] = std::byte{1};
+    return present;
   }
-  files.sync(version);
-  files.make_file(folder / Entry{id, Kind::mark}.name());
-  sync_folders_above(files, version);
-  remove_replaced(files, folder, id);
+  add_piece(files, folder, asked, question);
   return {};
 }
 

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/byte_order.hpp"
-#include "job/checkpoint/disk/format.hpp"
+#include "job/checkpoint/disk/roll.hpp"
 
 namespace sennit::checkpoint {
 namespace {
@@ -43,7 +43,7 @@ Message message_of(const Question& question, const Path& named, const Path& path
   return message;
 }
 
-void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Ancestry& ancestry) {
+void leave_mark(FileSystem& files, const Path& named, const Path& path, const Path& sign, const Ancestry& ancestry) {
   const std::optional<Entry> mark = Entry::parse(path.filename());
   const Path folder = path.parent_path();
   require(mark && mark->kind == Entry::Kind::mark && is_checkpoints_folder(folder.filename().string()),
@@ -56,6 +56,8 @@ void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Anc
   leave_sign(files, sign);
   files.sync(folder);
   sync_folders_above(files, folder);
+  leave_sign(files, sign_of_checkpoint(named, folder));
+  remove_earlier_rolls(files, folder, listing, mark.value().id);
   for (const Entry& entry : listing.entries) {
     if (entry.kind == Entry::Kind::mark && (entry.id.job == mark.value().id.job || ancestry.covers(entry.id)) &&
         std::ranges::count(listing.entries, entry.id, &Entry::id) == 1)
@@ -66,7 +68,7 @@ void leave_mark(FileSystem& files, const Path& path, const Path& sign, const Anc
 void leave_file(FileSystem& files, const Path& named, const Path& path) {
   const Path name = path.filename(), folder = path.parent_path();
   require(is_checkpoint_below(named, folder)
-              ? Entry::parse(name).has_value()
+              ? Entry::parse(name) || RollFile::parse(name)
               : named.is_absolute() && path == named / name && format_in(name.native()) != 0,
           std::errc::protocol_error);
   make_folders(files, folder);
@@ -91,11 +93,11 @@ Message look_up(ConstBytes bytes) {
   KernelFileSystem files(paths[0]);
   const Path path = paths[1];
   Message answer;
-  if (is_mark) return leave_mark(files, path, paths[2], ancestry), answer;
+  if (is_mark) return leave_mark(files, paths[0], path, paths[2], ancestry), answer;
   if (question.kind == Question::Kind::empty_file) return leave_file(files, paths[0], path), answer;
   if (question.kind == Question::Kind::names) {
     for (const std::string& name : files.list(path)) {
-      if (format_in(name) != 0 || is_checkpoints_folder(name)) append_name(answer, name);
+      if (format_in(name) != 0 || is_checkpoints_folder(name) || team_of_folder(name)) append_name(answer, name);
     }
     require(answer.size() <= question.size_bytes, std::errc::value_too_large);
     return answer;

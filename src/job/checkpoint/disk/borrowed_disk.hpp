@@ -19,8 +19,17 @@ struct Lender {
   MachineId machine = 0;
 };
 
+class LenderLine {
+ public:
+  virtual ~LenderLine() = default;
+  /// Returns `answer_from_disk(question)` as of the lender's machine, or nothing if the job has lost that. It may turn
+  /// to another lender there.
+  virtual std::optional<bootstrap::Message> ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
+                                                const OnWait& on_wait) = 0;
+};
+
 /// A rank's way to the lenders. Calls that wait call `on_wait` meanwhile, which throws if the epoch is over.
-class Lenders {
+class Lenders : public LenderLine {
  public:
   struct Found {
     std::vector<Lender> lenders;  ///< One for each of the job's machines that has no rank of this team.
@@ -30,7 +39,6 @@ class Lenders {
 
   using Told = std::map<Address, std::shared_future<bootstrap::TransferResult>>;
 
-  virtual ~Lenders() = default;
   /// Throws `revoked` if the epoch is over.
   virtual void check_epoch() = 0;
   /// `needs_absent` says that the disks which the job has are known not to suffice.
@@ -38,10 +46,6 @@ class Lenders {
   /// Puts the question to the lenders that no earlier one has reached, and waits until each that is new in `told` has
   /// answered or is overdue. Any thread may call it.
   virtual void tell(ConstBytes question, Told& told) = 0;
-  /// Returns `answer_from_disk(question)` as of the lender's machine, or nothing if the job has lost that. It may turn
-  /// to another lender there.
-  virtual std::optional<bootstrap::Message> ask(Lender& lender, ConstBytes question, std::size_t most_bytes,
-                                                const OnWait& on_wait) = 0;
 };
 
 inline constexpr std::size_t kMostQuestionBytes = 16 << 10;
@@ -66,7 +70,7 @@ bootstrap::Message request_to_mark(const Path& named, const Folder& folder, cons
 class BorrowedDisk final : public ReadableFiles {
  public:
   /// `named` is as in `KernelFileSystem`. The references must outlast this.
-  BorrowedDisk(Lenders& lenders, const Lender& lender, const Path& named, const OnWait& on_wait)
+  BorrowedDisk(LenderLine& lenders, const Lender& lender, const Path& named, const OnWait& on_wait)
       : lenders_(lenders), lender_(lender), named_(named), on_wait_(on_wait) {}
 
   std::vector<std::string> list(const Path& folder) override;
@@ -91,7 +95,7 @@ class BorrowedDisk final : public ReadableFiles {
   /// Returns nothing if the file or the machine is gone.
   std::optional<bootstrap::Message> ask(const Question& question, const Path& path);
 
-  Lenders& lenders_;
+  LenderLine& lenders_;
   Lender lender_;
   const Path& named_;
   const OnWait& on_wait_;

@@ -1,0 +1,42 @@
+# A leaver succeeds only on evidence
+
+## The problem
+
+A machine with notice takes its disk away. Until 9eaccee6 its process worked out from signs whether that was safe, and an independent study of that commit, made by a model, found five ways in which the signs lied while the process exited with 0.
+
+| the guess | what it missed |
+|---|---|
+| After a flush in `resize`, the team's whole folder is safe. | A checkpoint that is closed, or not yet restored, is not flushed. With no fault at all, the next job got `data_lost`, or was told that nothing had been saved. |
+| The version to give is the latest that this disk commits, and an heir with a later one needs nothing. | After a power cut amid a commit, the later version's parts lie uncommitted on the leaver's disk. Neither version was left whole. |
+| An heir that has a file of that name has the part. | The file was torn, and the good copy left. |
+| A process that knows no folder has no files. | A spare learned of folders only when a restore or a write asked it, and its restart had forgotten them. |
+| If no heir has failed, all is well. | No heir had been found, since a new leader had no list of the paused spares. That showed in 5 of 5 runs. |
+
+## The rule
+
+Before a machine may go, the code of a restore must find each checkpoint in the job's folders whole on the disks that stay. `recovery/settlement.hpp` has the steps, and is the only place that lets a folder go.
+`TwoLevelRestore` itself runs in the leaver, as a job of one rank with no disk that borrows the heirs'. So a refusal that a restore gains later is also a reason to keep a disk.
+
+## Options
+
+| question | options | choice |
+|---|---|---|
+| Where are the parts read? | In the leaver, as a restore does; or by each heir. | By each heir, with the reader of a restore. Otherwise every leaver would pull the whole checkpoint through one link and into one process. |
+| Who gives a part that only another leaver has? | Each leaver fetches it; or it waits. | It waits, for as long as the heirs are receiving and a peer timeout more. Fetching multiplies the traffic by the number of leavers. |
+| How is a shared folder told? | By its files' names, as before; by reading it; or by a probe. | By an empty file that the leaver makes and an heir sees. Names were one of the guesses, and reading would have every machine read the whole checkpoint from the file server. |
+| Which process of a machine does the work? | The team's lowest rank, leaving other teams' folders out; or the last to begin leaving. | The last, for all folders. My first design kept the lowest rank and also let a process defer to a neighbour that had not begun. Three processes could then defer in a circle. An order by the machine's clock has no circle. |
+| How do spares learn the folders? | In the view; or by asking. | By a greeting, at enlisting, at admission and again at leaving. The view changes only with an epoch, and a checkpoint may be made at any time. |
+| Which heir stands in for the disk in [a roll](rolls.md)? | Each heir; or one. | One. With two, two jobs that share no disk could each have a quorum. |
+| One service with `list`, `read` and `put` for loans, bequests and copies in memory? | All three; or the first two. | A leaver now lists, reads and marks through the lenders' service. Large files keep their own questions, and copies in memory their own protocol, since merging those would not have shortened the rule. |
+
+Two cases need less than wholeness. A disk with only marks could make no version whole, so it need only pass those on. And if a team commits a later version while the leaver looks, and the leaver has no file of that, the disks that wrote it answer for it. Without this the leaver could chase a fast writer for ever.
+One case needs more. If the stayers have each part once but none could take a further copy, the leaver still fails, as it did before, since the version would have lost its protection.
+
+## Costs and limits
+
+- Each heir reads its files of the latest version once for each leaving machine. An ordinary `resize` used to read nothing after its flush. That has been tried with parts of 2.5 MB on four machines, and not at scale.
+- A leaver asks every machine of the job about every checkpoint on its disk, with a thread for each.
+- A folder is the job's once a member has made a checkpoint with it. A spare that leaves earlier cannot know of it, apart from the first quarter of a peer timeout, for which it waits. Its tokens go with it, so a later job that lacks too many is refused.
+- A spare knows a folder only by the members' paths.
+- A spare with notice that reaches no member has no evidence, so it ends as an unfinished job does, even if the job has no folder.
+- A process whose job ends before it can leave only logs that its disk must be kept.
