@@ -100,8 +100,8 @@ void flush_endpoint(Self& self, double timeout) {
   self.endpoint().flush(timeout_from_seconds(timeout), [&] { released.check_signals(); }).check();
 }
 
-auto read(Self& self, int from, Remote source, const RemoteStrides& layout, py::handle buffer, py::handle counter,
-          bool fence) {
+auto read_remote(Self& self, int from, Remote source, const RemoteStrides& layout, py::handle buffer,
+                 py::handle counter, bool fence) {
   const std::optional<Strides> strides = from_python(layout);
   return start(self, buffer, Buffer::write, counter, [&](void* context, const Buffer* held, Counter* counted) {
     return self.endpoint().read(
@@ -159,7 +159,7 @@ void define_operations(py::class_<EndpointHandle>& endpoint) {
       .def("receive_claimed", &receive_claimed, of_endpoint)
       .def("discard", &discard, of_endpoint)
       .def("next_write", &await_write, of_endpoint)
-      .def("read", &read, of_endpoint)
+      .def("read", &read_remote, of_endpoint)
       .def("write", &write, of_endpoint)
       .def("atomic", &atomic, of_endpoint);
 }
