@@ -161,5 +161,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [layout.md](layout.md): ten folders, what a user builds, and the lines before and after.
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
 - [ways-of-leaving.md](ways-of-leaving.md): what a closed region and a destroyed job tell the others.
+- [leavers-evidence.md](leavers-evidence.md): a machine leaves only once a restore has been rehearsed without it.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 

@@ -26,7 +26,7 @@ Before a machine may go, the code of a restore must find each checkpoint in the 
 | How is a shared folder told? | By its files' names, as before; by reading it; or by a probe. | By an empty file that the leaver makes and an heir sees. Names were one of the guesses, and reading would have every machine read the whole checkpoint from the file server. |
 | Which process of a machine does the work? | The team's lowest rank, leaving other teams' folders out; or the last to begin leaving. | The last, for all folders. My first design kept the lowest rank and also let a process defer to a neighbour that had not begun. Three processes could then defer in a circle. An order by the machine's clock has no circle. |
 | How do spares learn the folders? | In the view; or by asking. | By a greeting, at enlisting, at admission and again at leaving. The view changes only with an epoch, and a checkpoint may be made at any time. |
-| Which heir stands in for the disk in [a roll](rolls.md)? | Each heir; or one. | One. With two, two jobs that share no disk could each have a quorum. |
+| Which heir stands in for the disk in a later job's count of the disks? | Each heir; or one. | One. With two, two jobs that share no disk could each have a quorum. |
 | One service with `list`, `read` and `put` for loans, bequests and copies in memory? | All three; or the first two. | A leaver now lists, reads and marks through the lenders' service. Large files keep their own questions, and copies in memory their own protocol, since merging those would not have shortened the rule. |
 
 Two cases need less than wholeness. A disk with only marks could make no version whole, so it need only pass those on. And if a team commits a later version while the leaver looks, and the leaver has no file of that, the disks that wrote it answer for it. Without this the leaver could chase a fast writer for ever.

@@ -59,7 +59,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_refuses_compiled_lbfgs_scheduler](survive_refuses_compiled_lbfgs_scheduler.md) | open | A scheduler for LBFGS and `torch.compile` end the survivors |
 | [mpich_rewrites_programs_arguments](mpich_rewrites_programs_arguments.md) | fixed | `sennit mpirun` changed a program's own `-envlist` |
 | [tcp_fails_without_fault_at_long_round_trip](tcp_fails_without_fault_at_long_round_trip.md) | fixed | Over `tcp`, busy pairs failed with no fault at a round trip of 1.5 s |
-| [leaver_forgets_spares_after_leader_dies](leaver_forgets_spares_after_leader_dies.md) | open | A leaver passes nothing to paused spares if the leader dies |
+| [leaver_forgets_spares_after_leader_dies](leaver_forgets_spares_after_leader_dies.md) | fixed | A leaver passed nothing to paused spares if the leader died |
+| [leavers_take_closed_checkpoint](leavers_take_closed_checkpoint.md) | fixed | Leavers took a checkpoint that was closed, or not yet restored |
+| [leavers_take_half_committed_parts](leavers_take_half_committed_parts.md) | fixed | After a power cut amid a commit, leavers passed on neither version |
+| [heirs_damaged_file_turns_good_copy_away](heirs_damaged_file_turns_good_copy_away.md) | fixed | An heir's damaged file turned a good copy away |
+| [restarted_spare_takes_only_files](restarted_spare_takes_only_files.md) | fixed | A restarted spare left with the only files |
 | [send_to_woken_peer_is_reset](send_to_woken_peer_is_reset.md) | open | A send to a peer that has just woken can fail |
 | [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
 | [refresh_blames_another_rank](refresh_blames_another_rank.md) | fixed | `refresh` fails an operation in the name of another rank |
@@ -133,7 +137,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [takeover_hides_confirmed_history](takeover_hides_confirmed_history.md) | fixed | A takeover gave up the last trace of a flushed history |
 | [paused_spare_gets_no_bequest](paused_spare_gets_no_bequest.md) | fixed | Leavers passed nothing on if the only spare was paused |
 | [slow_heir_fills_cramped_disk](slow_heir_fills_cramped_disk.md) | open | A slow heir makes a leaver fill a cramped disk too |
-| [leavers_crowd_out_their_own_files](leavers_crowd_out_their_own_files.md) | open | Leavers of one team crowd out their own files |
+| [leavers_crowd_out_their_own_files](leavers_crowd_out_their_own_files.md) | fixed | Leavers of one team crowded out their own files |
 | [bequest_replaces_files](bequest_replaces_files.md) | partly fixed | A holder of the key could replace a checkpoint's files |
 | [verify_fails_for_root](verify_fails_for_root.md) | fixed | `verify` failed for root on a user's folder |
 | [verify_passes_folder_that_no_job_reads](verify_passes_folder_that_no_job_reads.md) | fixed | `verify` passed a renamed or linked folder |
