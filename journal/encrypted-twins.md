@@ -59,3 +59,5 @@ A carrier sent a neighbour a packet that did not look sealed, just after a bundl
 | 2 chaos loads | about 50 |
 
 A twin of a network in the lab passed at 1% and at 30% loss, but took 135 s, mostly to build labs, and was left out.
+
+Of the twelve new chaos trials only `sealed_workers` has been run. It found [a needless failure](bugs/newcomer_inherits_wait_for_vacant_address.md), which its plain twin has too.
