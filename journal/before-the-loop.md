@@ -1,5 +1,7 @@
 # What `train` finds before its loop
 
+[The one path](one-path.md) has replaced this choice.
+
 After a failure, `train` found the state of the last commit. What it derived from that before its loop, such as a base rate, a frozen copy of the model or the parameters that `DistributedDataParallel` reduces, then differed from a run without faults. Of a tester's 66 loops, several [gave other weights](bugs/survive_setup_reads_trained_state.md) for that reason.
 
 | what a later call finds | what goes wrong with no error |

@@ -9,8 +9,8 @@
 | Take them back, and give missing ones back as the loop begins (9199e379) | Exact | [Wrong if the set-up uses it](bugs/survive_gives_method_back_too_late.md) or [makes a scheduler](bugs/survive_new_scheduler_hides_wrapped_step.md) |
 | Take them back, and refuse a call that has not set them again | Exact | [Refused](bugs/survive_refuses_method_set_once.md) |
 
-**The choice** is the last, in `_methods.py`. A survivor then has what a replacement has, so a program that keeps its state in `State` is exact. The variable that guards a single wrap is state outside `State`. Going back to a86206d6 would have made that program exact again, but the plainer one, which the guide asks for, silently wrong.
+**The first choice** was the last. A survivor then has what a replacement has, so a program that keeps its state in `State` is exact. The variable that guards a single wrap is state outside `State`. Going back to a86206d6 would have made that program exact again, but the plainer one, which the guide asks for, silently wrong.
 
-Refusing every method of `train` at the first loop would be simpler and earlier still. It was not built, since it ends programs that follow the guide and are exact.
+It compared methods by their names, so [one of two wrappers of one method](bugs/survive_drops_one_of_two_wrappers.md) could go missing unseen.
 
-**What is left.** Methods are compared by their names, so [one of two wrappers of one method](bugs/survive_drops_one_of_two_wrappers.md) can go missing unseen.
+**The present rule,** in `_functions.py`, refuses every method of `train` at the first loop. It ends programs that were exact, but does so on their first run, and moving a line before `survive` mends them. It came with [the one path](one-path.md).

@@ -50,7 +50,7 @@ def train(state, steps, report_every):
     """It is called again after each failure."""
     ddp = nn.parallel.DistributedDataParallel(state.model)
     if dist.get_rank() == 0:
-        say(f"training from step {state.step} on {dist.get_world_size()} ranks")
+        say(f"training from step {state.saved.step} on {dist.get_world_size()} ranks")
     for step in state.steps(steps):
         inputs, labels = batch_for(state)
         state.optimizer.zero_grad()

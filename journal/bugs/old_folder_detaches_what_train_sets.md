@@ -4,6 +4,8 @@
 
 **Cause.** The commit is loaded before `train`, and again as its loop begins. The second load fills only objects that the commit names, and formats 1 and 2 name none that `train` has added.
 
-**Why it is open.** Keeping all tensors of the first load would repair the mask, but not the log, which such a commit holds within its dictionary. Leaving the second load out would keep whatever `train` does before its loop, such as a trial step. Packing the loaded state again in today's format should repair both, and is the next thing to try. None was built.
+**Why it stayed open at first.** Keeping all tensors of the first load would repair the mask, but not the log, which such a commit holds within its dictionary. Leaving the second load out would keep whatever `train` does before its loop, such as a trial step. Packing the loaded state again in today's format should repair both, and is the next thing to try. None was built.
 
-**Test.** The scenario of this name is expected to fail.
+**Fix.** On [the one path](../one-path.md), such a commit is loaded, packed again with the names of what the set-up has made, and loaded into those objects.
+
+**Test.** The scenario of this name.

@@ -4,6 +4,8 @@
 
 **Cause.** What a commit lacks and `State` has counts as [added by the later job](resume_drops_added_state.md), unless the commit lists it among its first attributes. Older commits have no such list.
 
-**Fix.** None is possible. A program that has gained the attribute and one that had deleted it give the same folder and the same `State`. The first is the commoner, so the changelog has a step for the second.
+**Why it stayed open at first.** No fix was possible. A program that has gained the attribute and one that had deleted it give the same folder and the same `State`. The first is the commoner, so the changelog has a step for the second.
 
-**Test.** The scenario of this name is expected to fail. It demands the opposite of `resume_drops_added_state` from the same folder, so both can never pass.
+**Fix.** The job fails until the caller names the attribute as `added` or as `deleted`.
+
+**Test.** The scenario of this name, and `resume_drops_added_state`.

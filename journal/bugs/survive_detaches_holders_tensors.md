@@ -8,4 +8,6 @@
 Moving the new tensors' elements into the old ones was rejected: if the rounds replace a tensor, the old one may be a constant of the program.
 Letting the old tensors share the new ones' memory has that fault too, and would not help a variable that names the object's list, dictionary or array. Leaving the second load out for objects that hold only tensors and plain data would miss what their `load_state_dict` does elsewhere. Neither was built.
 
-**Tests.** The scenario of this name is expected to fail. So is `survive_detaches_changed_holders_tensors`, which the failed attempt did not mend.
+**Fix.** On [the one path](../one-path.md), a first call loads too. It keeps weak references to the object's tensors, and is refused if one that the load has replaced is still alive. A `load_state_dict` that copies into its tensors is exact.
+
+**Test.** The scenario of this name, and `survive_detaches_changed_holders_tensors`.

@@ -4,6 +4,8 @@
 
 **Cause.** [The check for a missing method](../methods-of-train.md) goes by its name. The variable that guards the first wrap is [state outside `State`](survive_misses_state_outside.md).
 
-**Why it is open.** No fix has been tried. The wrappers of two calls would have to be compared, and right ones differ too: they hold each call's groups, sizes and DistributedDataParallel.
+**Why it stayed open at first.** No fix has been tried. The wrappers of two calls would have to be compared, and right ones differ too: they hold each call's groups, sizes and DistributedDataParallel.
 
-**Test.** The scenario of this name is expected to fail.
+**Fix.** On [the one path](../one-path.md), the first loop refuses any method that `train` has left on an object from before `survive`.
+
+**Test.** The scenario of this name.

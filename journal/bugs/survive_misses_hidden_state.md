@@ -8,6 +8,6 @@ A sampler draws within the header of the loop over its loader, so that draw coun
 
 The check also refused a correct program whose loop began with a draw such as `np.random.permutation`, whose amount varies.
 
-**Fix.** Each commit now knows what a resumed call would repeat and leave out, and [what happens there is taken back or refused](../../docs/internals/training.md#the-way-back-to-a-commit).
+**Fix.** Each commit now knows what a resumed call would repeat and leave out, and [what happens there is taken back or refused](../../docs/internals/training.md#the-one-path).
 
 **Test.** The scenarios `survive_misses_hidden_state`, `a_change_at_any_place_of_a_loop_is_exact_or_refused` and `plain_loaders_and_a_late_validation_keep_every_bit`.

@@ -11,4 +11,6 @@ That also refuses a scratch module that each round loads afresh, and a generator
 So an observer must refuse both, and with them nearly every loop that logs, or neither. Taking such variables back instead is impossible for a replacement, which has other files, clocks and objects of libraries in them.
 Reading the source to tell the two apart [was tried](../checking-survive.md), and missed a new kind of loop in each batch.
 
-**Test.** `hidden_state.py Outside` has the refusals. The scenario of this name is expected to fail.
+**It is a limit,** which the guide states. An independent study of 9eaccee6, made by a model, got the same wrong weights from a fresh process. It also repeated the last committed round after a failure, and compared the states. That caught two of three programs, and would refuse any that is not deterministic.
+
+**Test.** `hidden_state.py Outside` has the refusals. The scenario of this name shows that what `State` holds is taken back, and nothing else.

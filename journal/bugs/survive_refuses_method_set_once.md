@@ -4,6 +4,8 @@
 
 **Cause.** A failure takes back the methods that `train` has set, and a variable outside `State` keeps the next call from setting them again. Each survivor then raises a `RuntimeError` that names the method. What is in the folder stays, but commits that are only in memory are lost with the survivors.
 
-**Why it is open.** Keeping the method and giving it back [have both given wrong weights](../methods-of-train.md). The refusal cannot come before a failure, since the first call is the same as that of a program that sets the method in each.
+**Why it stayed open at first.** Keeping the method and giving it back [have both given wrong weights](../methods-of-train.md). The refusal cannot come before a failure, since the first call is the same as that of a program that sets the method in each.
 
-**Test.** The scenario of this name is expected to fail.
+**Fix.** On [the one path](../one-path.md) it is a rule that shows on the first run: methods are set before `survive`.
+
+**Test.** `survive_drops_one_of_two_wrappers`.

@@ -4,6 +4,8 @@
 
 **Cause.** The new copy is restored into the first, and [gets that one's hook](survive_gives_new_module_old_hooks.md). Commits hold the variables of the first hook, and not of its copy.
 
-**Why it is open.** Refusing every such copy would end loops that only keep their best model, as that other refusal does. The right answer needs commits that hold the variables of a copied hook, and a way to copy a hook that is bound to modules. That is a new format, and was not built.
+**Why it stayed open at first.** Refusing every such copy would end loops that only keep their best model, as that other refusal does. The right answer needs commits that hold the variables of a copied hook, and a way to copy a hook that is bound to modules. That is a new format, and was not built.
 
-**Test.** The scenario of this name is expected to fail.
+**Fix.** On [the one path](../one-path.md), a round that replaces a model is refused. The hooks of a copy that the set-up makes are committed like any others.
+
+**Test.** The scenario of this name.

@@ -4,7 +4,9 @@
 
 **Cause.** A later call finds [the first call's generators, but the commit's step](../before-the-loop.md), and so draws fewer numbers.
 
-**Why it is open.** Showing `train` step 0 would make it truncate logs and start streams again. Comparing the generators as the loop begins shows the difference only after a failure, and not whether a draw outlives the set-up.
+**Why it stayed open at first.** Showing `train` step 0 would make it truncate logs and start streams again. Comparing the generators as the loop begins shows the difference only after a failure, and not whether a draw outlives the set-up.
 It would then end correct jobs, such as one that validates when it resumes (`survive_misses_hidden_state`, case `draw_when_resumed`) or seeds by its step. Neither was built.
 
-**Test.** The scenario of this name is expected to fail.
+**Fix.** On [the one path](../one-path.md), reading `state.step` before the loop is an error. With `state.first.step`, every call makes the same draws. A set-up that asks `state.saved` has said that it differs.
+
+**Test.** The scenario of this name.

@@ -56,7 +56,7 @@ faults = iter([sys.argv[1]] if os.environ["SENNIT_JOB_RESTARTS"] == "0" else [])
 
 def train(state):
     points = [None] * 3
-    dist.all_gather_object(points, (state.step, state.epoch, state.sample))
+    dist.all_gather_object(points, (state.saved.step, state.saved.epoch, state.saved.sample))
     assert len(set(points)) == 1, points
     weights = run_epochs(state, next(faults, None))
     assert torch.equal(weights, run_epochs(fresh_state()))

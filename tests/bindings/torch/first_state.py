@@ -33,7 +33,7 @@ if rank in loaders:
     state.step = int(step)
 try:
     outcome = sennit.torch.survive(
-        lambda state: (dist.barrier(), state.weight.item())[1], state, wait_for_replacements=0
+        lambda state: (dist.barrier(), state.first.weight.item())[1], state, wait_for_replacements=0
     )
 except sennit.Error as error:
     outcome = error

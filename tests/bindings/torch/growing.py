@@ -41,4 +41,4 @@ def train(state: sennit.torch.State) -> str:
 
 
 state = sennit.torch.State(model=model, optimizer=optimizer, steps_of_three=0)
-sys.stdout.write(sennit.torch.survive(train, state, grow_to=3))
+sys.stdout.write(sennit.torch.survive(train, state, grow_to=3, per_rank=[]))

@@ -14,14 +14,10 @@ import warnings
 
 import numpy as np
 import torch
+from survive.scenarios import solo
 from torch import nn
 
-import sennit
 from sennit.torch import State
-from sennit.torch._commits import Commits
-from sennit.torch._generators import global_generators
-from sennit.torch._inventory import Inventory
-from sennit.torch._wrappers import Wrappers
 
 EPOCHS, BATCHES = 3, 2
 STEPS = EPOCHS * BATCHES
@@ -119,7 +115,7 @@ def over_epochs(state):
 
 
 def changing_before_and_after(state):
-    change_early(state)
+    change_early(state.first)
     for _ in state.steps(3):
         update(state)
         last = state.noise * state.step
@@ -147,7 +143,7 @@ def noting_its_position(state):
 
 
 def noting_the_random_state(state):
-    torch.set_rng_state(getattr(state, "random", torch.get_rng_state()))
+    torch.set_rng_state(getattr(state.saved, "random", torch.get_rng_state()))
     for _ in state.steps(STEPS):
         state.random = torch.get_rng_state()
         update(state, torch.randint(1000, ()).item())
@@ -291,26 +287,20 @@ def without_gradients(state):
 def outcome(loop, failures=(), is_replaced=False):
     """`failures` are the numbers of the communications that fail. Also returns how many there were."""
     global communicate
-    numbers, state, checkpoint = itertools.count(), None, sennit.Checkpoint(job, copies=0)
-    beginning = sennit.Checkpoint(job, copies=0, name="beginning")
+    numbers, state = itertools.count(), None
 
     def communicate():
         assert sys.gettrace() is None and sys.getprofile() is None
         if next(numbers) in failures:
             raise Failure
 
-    while True:
-        if state is None or is_replaced:
-            state = fresh_state()
-            inventory = Inventory(vars(state), False, global_generators())
-        state._keeper = commits = Commits(checkpoint, beginning, inventory, Wrappers(), may_shrink=False)
-        if not commits.go_back():
-            commits.save_first()
-        with contextlib.suppress(Failure), contextlib.nullcontext() if failures else commits.watching():
-            loop(state)
-            break
-    checkpoint.close()
-    beginning.close()
+    with solo.checkpoints() as pair:
+        while True:
+            if state is None or is_replaced:
+                process = solo.Process(state := fresh_state())
+            with contextlib.suppress(Failure):
+                process.call(loop, pair)
+                break
     tensors = [each.tolist() for each in (*state.model.state_dict().values(), state.average, state.array)]
     return (tensors, state.losses, state.progress, state.seen, state.recent, state.schedule.last_epoch), next(numbers)
 
@@ -365,5 +355,4 @@ class Phases(Trials):
 
 
 gc.freeze()  # Each of these thousands of loops looks through all other objects.
-with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
-    unittest.main()
+unittest.main()

@@ -25,7 +25,7 @@ def run_steps(state: sennit.torch.State) -> None:
 
 
 def train(state: sennit.torch.State) -> str:
-    first_step = state.step
+    first_step = state.saved.step
     run_steps(state)
     run_steps(in_one_piece := fresh_state())
     assert torch.equal(state.model.weight, in_one_piece.model.weight)

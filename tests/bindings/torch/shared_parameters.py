@@ -47,7 +47,7 @@ def run_steps(state, dies=False):
 
 
 def train(state):
-    assert state.heads["first"][1] == state.step
+    assert state.saved.heads["first"][1] == state.saved.step
     dies = dist.get_rank() == 1 and os.environ["SENNIT_JOB_RESTARTS"] == "0"
     assert run_steps(state, dies) == run_steps(fresh_state())
     return f"ok {dist.get_rank()} of {dist.get_world_size()}\n"

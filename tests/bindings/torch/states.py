@@ -28,6 +28,7 @@ from sennit.torch._commits import Commits
 from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory
 from sennit.torch._lost_state import LostState
+from sennit.torch._resizing import Resizing
 from sennit.torch._storages import StorageWriter, View
 
 
@@ -376,8 +377,15 @@ class Refusing(unittest.TestCase):
             taken(State(best=None), State(best=nn.Linear(1, 1)), is_for_others=True)
 
     def test_a_job_that_may_shrink_cannot_restore_what_train_makes(self) -> None:
-        commits = Commits(None, None, Inventory({}, False), None, may_shrink=True)
+        commits = Commits(
+            None, None, state := Inventory({}, False), Hooks(state), None, Resizing(None, None, True), None
+        )
         self.assertRaisesRegex(RuntimeError, "cannot shrink", commits.restore, {"model": nn.Linear(1, 1)})
+
+    def test_a_job_that_grows_must_name_each_ranks_own_attributes(self) -> None:
+        self.assertRaisesRegex(TypeError, r"`per_rank=\[\]`", survive, print, State(), grow_to=2)
+        for name in "cuont", "step":
+            self.assertRaisesRegex(ValueError, name, survive, print, State(count=0), grow_to=2, per_rank=[name])
 
 
 unittest.main()

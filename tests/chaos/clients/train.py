@@ -24,7 +24,7 @@ def note(what, **fields):
 
 def train(state):
     ddp, stop = torch.nn.parallel.DistributedDataParallel(model), torch.zeros(1)
-    first = state.step
+    first = state.saved.step
     for step in state.steps():
         if step > first:  # The steps so far have just been committed.
             weights = [model.weight.min().item(), model.weight.max().item()]

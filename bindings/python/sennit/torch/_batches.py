@@ -109,9 +109,7 @@ class Dealer:
 
         shares: Any = self
         readers = [self.dataset, self.collate] if options.get("num_workers") else []
-        self._mark, has_new_values = (
-            (keeper.watch(readers), keeper.watch_variables(readers)) if readers else (tuple, bool)
-        )
+        self._mark, has_new_values = keeper.watch(readers) if readers else (tuple, bool)
         sampler, first_mark = map(share_at, starts), self._mark()
         loader: Any = iter(
             DataLoader(shares, None, sampler=sampler, collate_fn=_unchanged, generator=torch.Generator(), **options)

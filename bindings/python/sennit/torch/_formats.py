@@ -9,11 +9,19 @@ import types
 from collections.abc import Mapping
 from typing import Any
 
+import torch
+
 from .. import _values
 from . import _kinds as kinds
+from ._hook_variables import is_of_a_framework
 from ._inventory import Inventory
 
 CURRENT = b"5"
+
+_UNCLEAR = """the commit on disk is of an earlier release, and lacks `state.{0}`. If the program has gained that \
+since, give `survive` the argument `added=["{0}"]`. If its loop had deleted it, give `deleted=["{0}"]`"""
+_OTHER_HOOKS = """a round of the job that wrote the folder had replaced `{}`, and the new one had the hooks {}. Give \
+it those before the loop"""
 
 
 class _Format3(Inventory):
@@ -44,16 +52,14 @@ class _Format1(_Format2):
 
 def reader(inventory: Inventory, commit: Mapping[str, Any]) -> Inventory:
     """An older commit comes from disk, and so is first read while the objects are still where the program put them."""
-    if "format" in commit:
-        if commit["format"] not in (b"3", b"4", CURRENT):
-            number = bytes(commit["format"]).decode(errors="replace")
-            raise RuntimeError(f"the commit has format {number}, which only a later release of Sennit can read")
-        if commit["format"] != b"3" or not inventory.allow_pickle:
-            return inventory
+    if (number := bytes(commit.get("format", b"")).decode(errors="replace")) not in ("", "3", "4", "5"):
+        raise RuntimeError(f"the commit has format {number}, which only a later release of Sennit can read")
+    if "state" not in commit or number in ("4", "5") or (number == "3" and not inventory.allow_pickle):
+        return inventory
     if inventory.older is None:
         walk = _Format3 if "format" in commit else _Format2 if "hooks" in commit else _Format1
         inventory.older = walk(inventory.root, inventory.allow_pickle, inventory.beside)
-        inventory.older._adopted = inventory._adopted
+        inventory.older.adopted = inventory.adopted
     return inventory.older
 
 
@@ -64,3 +70,45 @@ def first_draws(commit: Mapping[str, Any]) -> dict[str, Any]:
     before_loop = _values.loads(commit["route"])[2] if "route" in commit else {}
     before_restore = _values.loads(commit["way back"])[1] if "way back" in commit else {}
     return {path: each[0] for path, each in before_loop.items()} | dict(before_restore)
+
+
+def added_to(commit: Mapping[str, Any], names: list[str], told: Mapping[str, list[str]]) -> list[str]:
+    """Which of these first attributes, all of which the commit lacks, are newer than the job that made it."""
+    if "names" in commit:
+        return [each for each in names if each not in ("epoch", "sample", *_values.loads(commit["names"]))]
+    known = "epoch", *told.get("deleted", ())
+    for name in (each for each in names if each not in ("sample", *known, *told.get("added", ()))):
+        raise RuntimeError(_UNCLEAR.format(name))
+    return [each for each in names if each not in known]
+
+
+def heirs_in(inventory: Inventory, commit: Mapping[str, Any], before: dict[str, str]) -> dict[int, str]:
+    """Follows a load, `before` which the inventory had those `names`. Returns names for the objects that it has made
+    anew only because an earlier release had none for them, by their `id`s. Those are the parts of a model or an
+    optimizer that a round had replaced, and in formats 1 and 2 whatever `train` had added."""
+    found, named = inventory.by_path(), inventory.names()
+    replaced = tuple(
+        f"{path}."
+        for path, each in found.items()
+        if kinds.kind_of(each) is kinds.ATTRIBUTES
+        if (part := f"{path}._parameters" if isinstance(each, torch.nn.Module) else f"{path}.defaults") in found
+        if part not in named
+    )
+    taken = set(named.values())
+    return {
+        id(found[path]): name
+        for path, name in before.items()
+        if path not in named and name not in taken and type(found.get(path)) is type(inventory.original_at(name))
+        if path.startswith(replaced) or ("format" not in commit and name.startswith("+"))
+    }
+
+
+def require_hooks(inventories: Mapping[str, Inventory], commit: Mapping[str, Any]) -> None:
+    """An earlier release has noted the hooks of replaced models and optimizers."""
+    moved = _values.loads(commit["moved hooks"]) if "moved hooks" in commit else {}
+    for inventory, path, places in (
+        (each, *at) for name, each in inventories.items() for at in moved.get(name, {}).items()
+    ):
+        hooks = (hook for *_, hook in kinds.hooks_of(inventory.original_at(path)) if not is_of_a_framework(hook))
+        if [getattr(each, "__name__", type(each).__name__) for each in hooks] != (names := [at[2] for at in places[0]]):
+            raise RuntimeError(_OTHER_HOOKS.format(path, names))

@@ -1,8 +1,8 @@
 """Commits what the hooks of modules, tensors and optimizers keep between their calls.
 
-A variable is part of the commits from when it has first changed, so constants stay each process's own. A hook that
-`train` registers gets its variables back when the next call of `train` registers it again. A commit also
-holds which hooks have been removed, and the loop removes those again as it begins.
+A variable is part of the commits from when it has first changed, so constants stay each process's own. Like the state,
+it has its first value until the loop begins. A commit also holds which hooks have been removed, and the loop removes
+those again as it begins.
 """
 
 from __future__ import annotations
@@ -10,17 +10,18 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
+import itertools
 import sys
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import torch
 
 from .. import _values
 from . import _kinds as kinds
+from ._functions import Methods
 from ._hook_variables import ABSENT, Variable, is_cursor, is_of_a_framework, is_of_a_library, variables_of
 from ._inventory import Inventory, SideInventory
-from ._methods import Methods
 from ._storages import StorageWriter
 from ._wrappers import replaced
 
@@ -31,8 +32,8 @@ _KEY = "kept by a hook"
 _NOT_PLAIN = "Let it keep only tensors and plain data"
 _IN_A_ROUND = """the hook `{}` cannot be committed: a round of the loop has registered it, so after a failure it would \
 be missing. Register it before the loop and let it ask `State` whether to act, or remove it within its round"""
-_MISSING = """a failure removes the hooks and methods that `train` has set, and this call has not registered `{}` \
-again. Register it in every call, before the loop"""
+_MISSING = """a failure removes the hooks of `train`, and this call has not registered `{}` again. \
+Register it in every call, before the loop"""
 
 
 class _Entry(NamedTuple):
@@ -49,8 +50,7 @@ class _Kept:
     def __init__(self, variable: Variable, state: Inventory, is_foreign: Callable[[Any], bool]):
         self.variable, self._state, self._is_foreign = variable, state, is_foreign
         self.handles: list[Any] = []  # Those of the hooks of `train` that use it. None stands for an earlier hook.
-        self.commits = 0  # How many of this process's have held it.
-        self.is_resumed = False  # Whether it has been given what a commit held.
+        self._has_changed = False  # Whether a commit has held it.
         self._first = variable.read()
         self._root = {} if self._first is ABSENT else {_KEY: self._first}
         self._first_packed = None if self._is_untouched() else self._pack()
@@ -60,7 +60,7 @@ class _Kept:
         """What it holds, or `None` if it has never changed."""
         if self._cursor != self._cursor_mark():
             raise self.refusal(f"an iterator cannot be taken back. {_NOT_PLAIN}")
-        value, has_changed = self.variable.read(), self.commits or self.is_resumed
+        value, has_changed = self.variable.read(), self._has_changed
         if (not has_changed and self._is_untouched()) or _holds_only_handles(value):
             return None
         if value is not ABSENT and self._is_foreign(value) and is_of_a_library(value):
@@ -68,14 +68,14 @@ class _Kept:
                 return None  # Such as a log that has been opened since.
         if (packed := self._pack()) == self._first_packed and not has_changed:
             return None
-        self.commits += 1
+        self._has_changed = True
         return packed
 
     def put_back(self, packed: Any, is_anothers: bool) -> None:
         value = self._first
         if packed is not None:
             self._inventory.unpack(packed[0], packed[1], is_anothers)
-            value, self.is_resumed = self._root.get(_KEY, ABSENT), True
+            value, self._has_changed = self._root.get(_KEY, ABSENT), True
         elif self._first_packed is not None and not self._is_foreign(value):
             self._inventory.unpack(*self._first_packed)
         if self.variable.write and self.variable.read() is not value:
@@ -112,14 +112,11 @@ class Hooks:
         self._state = state
         self._is_committed: Callable[[Any], bool] = state.restores
         self._kept: dict[Hashable, _Kept] = {}  # By their variables' identities, in the order of their finding.
-        self._counts: collections.Counter[str] = collections.Counter()  # How many of those have each name.
         self._handles: list[Any] = []  # Of the hooks that `train` has registered.
         self._lasting: set[Any] = set()  # Those that it had as its loop began. Their variables outlast their removal.
         self._entries: list[_Entry] = []  # In the order of their registration.
         self._before_loop: int | None = None  # How many of those there were when this call's loop began.
-        self._awaited: dict[str, Any] = {}  # What the commit holds for hooks that `train` has yet to register again.
-        self._is_anothers = False  # Whether the commit is another rank's.
-        self._is_resized = False  # Whether it is of a job of another size, whose ranks may have had other hooks.
+        self._adopted: set[int] = set()  # The `id`s of the owners that `train` has given to the commits.
         self._first_tables = [(table, dict(table)) for _, table in self._tables() if table]
         modules = state.originals(torch.nn.Module).values()
         # A parametrization is a property of a class that torch has made for its module.
@@ -145,40 +142,44 @@ class Hooks:
 
     def record(self) -> bytearray:
         self._forget_removed()
-        records = ((name, each.record()) for name, each in self._named())
-        return _values.dumps(self._awaited | {name: packed for name, packed in records if packed is not None})
+        records = ((name, each.record()) for name, each in self._named().items())
+        return _values.dumps({name: packed for name, packed in records if packed is not None})
 
     def kept(self) -> list[Any]:
         """The values of the variables that commits hold."""
         return [value for each in self._kept.values() if not self._is_foreign(value := each.variable.read())]
 
-    def put_back(self, record: Any) -> None:
-        self._awaited = _values.loads(record) if record else {}
-        for name, each in self._named():
-            each.put_back(self._awaited.pop(name, None), self._is_anothers)
+    def put_back(self, record: Any = None, is_anothers: bool = False) -> None:
+        """Without a record, the variables get their first values."""
+        records = _values.loads(record) if record else {}
+        for name, each in self._named().items():
+            each.put_back(records.get(name), is_anothers)
+        self._forget_removed()  # Only now, since removed hooks may have changed what outlives them, such as globals.
 
-    def resume(self, record: Any, is_anothers: bool, is_resized: bool = False) -> None:
-        self._is_anothers, self._is_resized = is_anothers, is_resized
-        if self._handles:
-            self.put_back(record)  # The removed hooks may have changed what outlives them, such as globals.
-            self._forget_removed()
-        self.put_back(record)
-
-    def may_differ(self) -> bool:
-        """Whether the rank that made the commit may have had other hooks."""
-        return self._is_anothers or self._is_resized
-
-    def begin_loop(self, registered: Any) -> None:
-        """Removes the hooks that the commit says were removed."""
-        self._awaited, self._before_loop = {}, len(self._entries)
-        self._lasting = set(filter(_is_registered, self._handles))
+    def begin_loop(self, committed: Iterable[Any]) -> None:
+        """If `train` has made one of those objects by copying, it has hooks that nobody has registered."""
+        entered = {(id(each.table), each.number) for each in self._entries}
+        for owner in (each for each in committed if isinstance(each, _OWNERS) and not self._state.restores(each)):
+            self._adopted.add(id(owner))
+            for table, number, hook in kinds.hooks_of(owner):
+                if (id(table), number) not in entered and not is_of_a_framework(hook):
+                    handle = torch.utils.hooks.RemovableHandle(table)
+                    handle.id = number
+                    self._watch(hook, handle)
+                    self._enter(owner, hook, table, number)
+        self._forget_removed()
+        self._before_loop, self._lasting = len(self._entries), set(self._handles)
         self.methods.begin_loop()
+
+    def remove_again(self, registered: Any, may_differ: bool) -> None:
+        """Removes the hooks that the commit says were removed. Another rank, or another size, `may_differ` in them.
+        An earlier release has listed the methods of `train` there too."""
         entries = self._named_entries()
-        present, expected = {*entries, *(self.methods.of_loop or ())}, _values.loads(registered) if registered else {}
-        for name, (is_registered, is_trains) in expected.items():
+        present = {*entries, *self.methods.paths}
+        for name, (is_registered, is_trains) in (_values.loads(registered) if registered else {}).items():
             if name in entries and not is_registered:
                 entries[name].table.pop(entries[name].number, None)
-            elif name not in present and is_registered and is_trains and not self.may_differ():
+            elif name not in present and is_registered and is_trains and not may_differ:
                 raise RuntimeError(_MISSING.format(name))
 
     def end_loop(self) -> None:
@@ -194,7 +195,6 @@ class Hooks:
         entries = enumerate(self._named_entries().items())
         return _values.dumps(
             {name: (each.number in each.table, at >= self._before_train) for at, (name, each) in entries}
-            | dict.fromkeys(self.methods.of_loop or (), (True, True))
         )
 
     def drop_later(self) -> None:
@@ -212,7 +212,7 @@ class Hooks:
             for name in members.keys() - vars(cls).keys():
                 setattr(cls, name, members[name])
         del self._entries[self._before_train :]
-        self._before_loop, self._lasting = None, set()
+        self._before_loop, self._lasting, self._adopted = None, set(), set()
 
     def _enter(self, owner: Any, hook: Any, table: dict[int, Any], number: int) -> None:
         if not is_of_a_framework(hook):
@@ -220,8 +220,7 @@ class Hooks:
             self._entries.append(_Entry(name.strip(), table, number))
 
     def _named_entries(self) -> dict[str, _Entry]:
-        counts: collections.Counter[str] = collections.Counter()
-        return {_next_name(counts, each.name): each for each in self._entries}
+        return _numbered((each.name, each) for each in self._entries)
 
     def _tables(self) -> Iterator[tuple[Any, dict[int, Any]]]:
         """Each after its owner."""
@@ -239,7 +238,7 @@ class Hooks:
             if not isinstance(owner, torch.Tensor) or owner.is_leaf:
                 self._forget_removed()
                 self._watch(hook := keywords["hook"] if "hook" in keywords else arguments[owner is not None], handle)
-                if owner is None or self._is_committed(owner):
+                if owner is None or self._is_committed(owner) or id(owner) in self._adopted:
                     self._enter(owner, hook, handle.hooks_dict_ref(), handle.id)
             return handle
 
@@ -254,17 +253,14 @@ class Hooks:
         for variable in variables:
             if (kept := self._kept.get(variable.identity)) is None:
                 kept = self._kept[variable.identity] = _Kept(variable, self._state, self._is_foreign)
-                if (packed := self._awaited.pop(_next_name(self._counts, variable.name), None)) is not None:
-                    kept.put_back(packed, self._is_anothers)
             kept.handles.append(handle)
 
     def _is_foreign(self, value: Any) -> bool:
         is_wrapper = isinstance(value, torch.nn.parallel.DistributedDataParallel)
         return is_wrapper or self._is_committed(value) or kinds.kind_of(value) is kinds.OPAQUE
 
-    def _named(self) -> list[tuple[str, _Kept]]:
-        self._counts.clear()
-        return [(_next_name(self._counts, each.variable.name), each) for each in self._kept.values()]
+    def _named(self) -> dict[str, _Kept]:
+        return _numbered((each.variable.name, each) for each in self._kept.values())
 
     def _forget_removed(self) -> None:
         def stays(handle: Any) -> bool:
@@ -277,12 +273,11 @@ class Hooks:
             each.handles = list(filter(stays, each.handles))
             if not each.handles:
                 del self._kept[identity]
-                self._counts[each.variable.name] -= 1
 
 
-def _next_name(counts: collections.Counter[str], name: str) -> str:
-    counts[name] += 1
-    return f"{name} {counts[name]}"
+def _numbered(named: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+    counts: dict[str, Iterator[int]] = collections.defaultdict(lambda: itertools.count(1))
+    return {f"{name} {next(counts[name])}": each for name, each in named}
 
 
 def _holds_only_handles(value: Any) -> bool:

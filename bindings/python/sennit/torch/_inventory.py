@@ -2,18 +2,17 @@
 
 The objects that a state holds at first are its *originals*. Each is known by the path on which it was first found,
 which is the same in a replacement. They are restored in place, wherever they have moved since, so the program's own
-names for them stay right. Tensors and plain data that come later are made anew. A model or an optimizer that comes
-later must have taken the place of an original of its class, into which it is then restored.
+names for them stay right. What `train` has put into the state before its loop is *adopted*, and so is restored in place
+too. It is known by its path as the loop begins, which is the same in every call.
 
-What `train` has put into the state before its loop is *adopted* for that call. When the loop goes back to a commit,
-those objects are restored in place too, so the variables of `train` stay right.
+Tensors and plain data that a round adds are made anew. A round may add no model and no optimizer. Any other object with
+`load_state_dict` must have taken the place of an original of its class, into which it is then restored.
 """
 
 from __future__ import annotations
 
 import collections
-import types
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,7 +28,8 @@ from ._storages import StorageReader, StorageWriter, View
 
 _ADOPTED = "+"  # Begins the path of adopted data, which is made anew where a rank lacks it.
 _MAKE_IT_EARLIER = "put it into the state before calling `survive`, or pass it to `state.restore`"
-_PLAIN_CONTAINERS = list, dict, collections.deque, collections.Counter, types.SimpleNamespace, np.ndarray
+_REPLACED = """a round of the loop has put it in the place of another, whose parts and hooks a failure would mix up \
+with its own. Keep the first one, and write `{}.load_state_dict(new.state_dict())`"""
 
 
 class _Found(NamedTuple):
@@ -52,22 +52,21 @@ class Inventory:
         self.root, self.beside, self.first_names = root, beside, list(root)
         self._originals: dict[str, Any] = {}  # By their paths.
         self._marks: dict[str, Any] = {}  # Likewise.
-        self._adopted: dict[str, Any] = {}  # Likewise.
+        self.adopted: dict[str, Any] = {}  # Likewise, until the next call of `train`.
         self._has_frozen_sets = False  # Whether a walk has met one.
         self.older: Inventory | None = None  # Reads the commit of an older format that the job has begun with.
         found = [each for each in self._walk(None) if _is_original(each)]
         self._paths = {id(each.value): each.path for each in found}
-        trained = self._walk(None, [each.value for each in found if _is_trained(each.value)])
-        shared = (each for each in self._walk(None, skips=_is_trained) if not each.is_lent)
-        self._untrained = self._paths.keys() - {id(each.value) for each in trained} | {
-            id(each.value) for each in shared
-        }
         for each in found:
             self._originals[each.path], self._marks[each.path] = each.value, _mark_of(each, self._paths)
 
     def restores(self, value: Any) -> bool:
         """Whether that object is put back in place."""
         return id(value) in self._paths and kinds.kind_of(value) is not kinds.OPAQUE
+
+    def knows(self, value: Any) -> bool:
+        """Whether it is an original, or adopted."""
+        return id(value) in self._paths or any(each is value for each in self.adopted.values())
 
     def holds(self, value: Any) -> bool:
         """Whether that object is part of the state now."""
@@ -82,54 +81,35 @@ class Inventory:
     def path_of(self, value: Any) -> str:
         return self._paths.get(id(value), "")
 
-    def data(self) -> dict[str, Any]:
-        """The entries of the root that hold no model or other object of the program."""
-
-        def is_data(value: Any) -> bool:
-            found = Inventory({"": value}, self.allow_pickle)._walk(None)
-            return not any(isinstance(each.kind, (kinds.Holder, kinds.Generator)) for each in found)
-
-        return {name: each for name, each in self.root.items() if is_data(each) and not kinds.is_tied(each)}
-
-    def adopt(self, packed: Any, only_trained: bool = False) -> None:
-        """Adopts what is new in the state, or with a commit to go back to, as much of that as the commit names."""
-        paths = self._paths_for(found := self._walk(None))
-        named = None if packed is None else set(_values.loads(_values.loads(packed)[0]))
+    def adopt(self) -> None:
+        """Call as the loop begins."""
+        paths = self._paths_for(found := self._walk(None), may_replace=True)
         for each in found:
             is_data = isinstance(each.kind, (kinds.Container, kinds.Dense, kinds.Generator)) and _is_original(each)
-            if id(each.value) in self._paths or kinds.is_tied(each.value):
-                continue
-            if only_trained and not (each.is_held or _is_trained(each.value)):
-                continue
-            path = paths.get(id(each.value), _ADOPTED + each.path if is_data else None)
-            if path and (named is None or path in named):
-                self._adopted[path] = each.value
+            if id(each.value) not in self._paths and not kinds.is_tied(each.value):
+                if path := paths.get(id(each.value), _ADOPTED + each.path if is_data else None):
+                    self.adopted[path] = each.value
 
-    def require_found_in(self, beginning: Mapping[str, Any], but_for: list[Any], is_anothers: bool) -> None:
-        """Refuses modules and parameters that an earlier job's first state lacked, since its commit would drop them.
-        It may load that state. One that came from an older commit has parameters that it does not name."""
+    def names(self) -> dict[str, str]:
+        """For the path on which each original or adopted object is now, the one by which commits know it."""
+        paths = self._paths_for(found := self._walk(None))
+        return {each.path: paths[id(each.value)] for each in found if id(each.value) in paths}
+
+    def require_found_in(self, beginning: Mapping[str, Any], but_for: list[Any]) -> None:
+        """Follows a load of an earlier job's first state, and refuses the modules and parameters that this has dropped.
+        One that came from an older commit has parameters that it does not name."""
         named = set(_values.loads(_values.loads(beginning["state"])[0]))
-        spared = {id(each.value) for each in self._walk(None, but_for)}
-        trained = self.originals(torch.nn.Module, torch.nn.Parameter)
-        if unnamed := [path for path, each in trained.items() if path not in named and id(each) not in spared]:
-            self.unpack(beginning["state"], beginning, is_anothers)
-            found = self.by_path()
-            for path in (each for each in unnamed if type(found.get(each)) is not type(trained[each])):
+        spared, found = {id(each.value) for each in self._walk(None, but_for)}, self.by_path()
+        for path, each in self.originals(torch.nn.Module, torch.nn.Parameter).items():
+            if path not in named and id(each) not in spared and type(found.get(path)) is not type(each):
                 raise TypeError(
                     f"the job that wrote the folder had no `{path}`: make it an attribute of `State` itself, or begin "
                     "in another folder"
                 )
 
-    def forget_adopted(self) -> None:
-        self._adopted.clear()
-
     def originals(self, *classes: type) -> dict[str, Any]:
         """Those of these classes, by their paths."""
         return {path: each for path, each in self._originals.items() if isinstance(each, classes)}
-
-    def targets(self, *classes: type) -> dict[str, Any]:
-        """Like `originals`, but with the adopted objects that stand for some of those in this call."""
-        return {path: self.original_at(path) for path in self.originals(*classes)}
 
     def pack(
         self,
@@ -138,13 +118,14 @@ class Inventory:
         others: Iterable[Inventory] = (),
         check: Callable[[str, Any], None] | None = None,
         listing: list[tuple[Any, str | None]] | None = None,
+        renamed: Mapping[int, str] | None = None,
     ) -> bytearray:
         """Raises `TypeError` or `ValueError` for what could not be restored. The `others` are committed with it.
         `check` is shown each object, after its path. `listing` gets each entry's object, and the path of the one that
-        it is restored into."""
+        it is restored into. `renamed` has such paths for further objects, by their `id`."""
         found = self._walk(extra)
         _require_schedulers(found, [each for other in others for each in other._originals.values()])
-        paths = self._paths_for(found)
+        paths = {**self._paths_for(found), **(renamed or {})}
         links = self._links(found)
         linked = {id(each) for link in links for each in link[:2]}
         listed = [each for each in found if id(each.value) in linked or self._is_listed(each, paths)]
@@ -170,35 +151,33 @@ class Inventory:
         packed: Any,
         buffers: Mapping[str, Any],
         is_anothers: bool = False,
-        only_trained: bool = False,
-        made: dict[int, Any] | None = None,
+        keeps: Collection[str] = (),
         sharing: Sharing | None = None,
     ) -> Any:
         """Returns the `extra`. The entries refer to one another, so they are read again as their objects come to be.
-        `only_trained` leaves the originals alone that the state also has outside models, optimizers and schedulers.
-        `made` keeps the new data outside those, by their entries' numbers, for the next load of the same commit."""
+        It `keeps` those entries of the root as they are, but for what others hold too."""
         index, data, *links = _values.loads(packed)
         paths = _values.loads(index)
-        adopted = set(map(id, self._adopted.values()))  # Those stand for other entries.
-        kept = {at: each for at, each in (made or {}).items() if id(each) not in adopted}
-        owns = [self.original_at(path) if path else kept.get(at) for at, path in enumerate(paths)]
+        owns = [self.original_at(path) if path else None for path in paths]
         if sharing:
             sharing.offer(owns, self.restores)
         objects = [object() if own is None else own for own in owns]
-
-        spared = {at for at, each in enumerate(objects) if only_trained and id(each) in self._untrained}
+        kept = {name: self.root[name] for name in keeps if name in self.root}
+        only_kept = self._held_only_by(kept) if kept else set()
+        spared = {at for at, each in enumerate(objects) if id(each) in only_kept}
 
         def read() -> tuple[list[tuple[int, Any, Any]], Any]:
             entries, extra = _values.loads(data, self.allow_pickle, kinds.from_plain, objects.__getitem__)
             in_order = sorted(enumerate(entries), key=lambda pair: _turn_of(pair[0], pair[1][0]))
-            return [(at, kinds.KINDS[kind], saved) for at, (kind, saved) in in_order if at not in spared], extra
+            wanted = ((at, kinds.KINDS[kind], saved) for at, (kind, saved) in in_order if at not in spared)
+            return [each for each in wanted if self._loads(objects[each[0]], *each[1:])], extra
 
         def make_missing(entries: list[tuple[int, Any, Any]], are_composite: bool) -> None:
             for number, kind, saved in entries:
                 if isinstance(kind, kinds.Composite) == are_composite and not self._fits(owns[number], kind, saved):
                     if kind is kinds.PICKLED and object in map(type, saved[2]):  # Its arguments have been made since.
                         saved = next(each for at, _, each in read()[0] if at == number)
-                    objects[number] = kind.make(saved)
+                    objects[number] = self._make(kind, saved)
                     if objects[number] is None:
                         raise TypeError(f"this rank lacks `{paths[number]}`, which the others have: {_MAKE_IT_EARLIER}")
 
@@ -225,11 +204,21 @@ class Inventory:
             if isinstance(own, torch.optim.Optimizer):  # A holder may have loaded it, which casts its tensors.
                 kind.put(own, saved)
         if sharing:
-            sharing.note(objects)
-        if made is not None:
-            outside = {id(each.value) for each in self._walk(None, skips=_is_program_made)}
-            made.update((at, each) for at, each in enumerate(objects) if id(each) in outside)
+            sharing.of_state = objects
+        for name in keeps:
+            self.root.update({name: kept[name]}) if name in kept else self.root.pop(name, None)
         return extra
+
+    def _loads(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
+        return True
+
+    def _make(self, kind: kinds.Kind, saved: Any) -> Any:
+        return kind.make(saved)
+
+    def _held_only_by(self, entries: dict[str, Any]) -> set[int]:
+        others = [self.beside, *(each for name, each in self.root.items() if name not in entries)]
+        own, shared = self._walk(None, list(entries.values())), self._walk(None, others)
+        return {id(each.value) for each in own} - {id(each.value) for each in shared}
 
     def _check_set(self, value: Any, members: Any) -> None:
         """A set travels as a tuple, which `_values` does not check for members that are costly to hash."""
@@ -271,14 +260,12 @@ class Inventory:
         return kinds.PICKLED if is_pickled else kind
 
     def original_at(self, path: str) -> Any:
-        return self._adopted.get(path, self._originals.get(path))
+        return self.adopted.get(path, self._originals.get(path))
 
     def _fits(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
         return own is not None and self._kind_of(own) is kind and kind.fits(own, saved) and not _has_graph(own)
 
-    def _walk(
-        self, extra: Any, only: list[Any] | None = None, skips: Callable[[Any], bool] | None = None
-    ) -> list[_Found]:
+    def _walk(self, extra: Any, only: list[Any] | None = None) -> list[_Found]:
         found: dict[int, _Found] = {}
         roots = (
             [(extra, "wrappers"), (self.beside, "generators"), (self.root, "state")] if only is None else [(only, "")]
@@ -289,7 +276,7 @@ class Inventory:
         while queue := unread or listed or keyed:
             value, path, is_held, is_lent = queue.pop()
             try:
-                if id(value) in found or (skips and skips(value)) or (kind := self._kind_of(value)) is None:
+                if id(value) in found or (kind := self._kind_of(value)) is None:
                     self._has_frozen_sets |= type(value) is frozenset
                     continue
                 contents = self._read(kind, value)
@@ -310,14 +297,16 @@ class Inventory:
             unread.extend((part, _joined(path, name), is_held, is_lent) for name, part in reversed(parts))
         return list(found.values())
 
-    def _paths_for(self, found: list[_Found]) -> dict[int, str]:
-        """By an object's `id`: the path of the original that it is, or whose place it has taken."""
-        paths = {id(each.value): self._paths[id(each.value)] for each in found if id(each.value) in self._paths}
-        adopted = {id(each): path for path, each in self._adopted.items() if path.startswith(_ADOPTED)}
-        paths |= {id(each.value): adopted[id(each.value)] for each in found if id(each.value) in adopted}
+    def _paths_for(self, found: list[_Found], may_replace: bool = False) -> dict[int, str]:
+        """By an object's `id`: the path of the original that it is, or whose place it has taken. `may_replace` allows
+        that to models and optimizers too."""
+        known = {key: path for key, path in self._paths.items() if path not in self.adopted}
+        known |= {id(each): path for path, each in self.adopted.items()}
+        paths = {id(each.value): known[id(each.value)] for each in found if id(each.value) in known}
         for value, path, kind, *_ in found:
-            if id(value) not in paths and type(original := self._originals.get(path)) is type(value):
-                if kind is kinds.OPAQUE or (isinstance(kind, kinds.Holder) and id(original) not in paths):
+            if id(value) not in paths and type(first := self.original_at(path)) is type(value):
+                may_follow = isinstance(kind, kinds.Holder) and (may_replace or not isinstance(value, kinds.OWNERS))
+                if kind is kinds.OPAQUE or (may_follow and id(first) not in paths):
                     paths[id(value)] = path
         return paths
 
@@ -325,13 +314,10 @@ class Inventory:
         """Whether it gets an entry. Anything else is written where it is referred to, and comes back as a copy."""
         if isinstance(found.kind, kinds.Container) and id(found.value) not in paths:
             has_tensors = found.kind is kinds.TABLE and any(isinstance(key, torch.Tensor) for key in found.value)
-            # `train` may name it between the two loads of a commit.
-            has_fixed_place = found.path in self._originals or found.path.removeprefix("state.") in self.root
-            may_be_named = has_fixed_place and not found.is_held and type(found.value) in _PLAIN_CONTAINERS
             # `pickle` would call that while the object is still empty.
             has_getattr = found.kind is kinds.PICKLED and hasattr(type(found.value), "__getattr__")
             has_layout = found.kind is kinds.ARRAY and kinds.ARRAY.has_own_layout(found.value)
-            return has_tensors or may_be_named or has_getattr or has_layout or type(found.value) is set
+            return has_tensors or has_getattr or has_layout or type(found.value) is set
         if found.kind is kinds.OPAQUE:
             return not (self.allow_pickle and found.contents.is_picklable)
         return found.kind is not kinds.FROZEN
@@ -355,6 +341,8 @@ class Inventory:
                     "its module `get_extra_state` and `set_extra_state`. To pickle it, give every rank "
                     "`allow_pickle=True`, which lets the ranks run code in each other",
                 )
+        elif path is None and isinstance(value, kinds.OWNERS) and type(self._originals.get(found.path)) is type(value):
+            raise _refusal(found, _REPLACED.format(found.path.replace("._modules.", ".")))
         elif path is None or path.startswith(_ADOPTED):
             if kind not in (kinds.SPARSE, kinds.PICKLED) and kind.make(saved) is None:
                 raise _refusal(found, f"a replacement would lack it. So {_MAKE_IT_EARLIER}")
@@ -386,11 +374,9 @@ class SideInventory(Inventory):
     def original_at(self, path: str) -> Any:
         return self._originals.get(path, self._state._originals.get(path))
 
-    def _paths_for(self, found: list[_Found]) -> dict[int, str]:
-        known = self._state._paths
-        return {
-            id(each.value): known[id(each.value)] for each in found if id(each.value) in known
-        } | super()._paths_for(found)
+    def _paths_for(self, found: list[_Found], may_replace: bool = False) -> dict[int, str]:
+        shared = {id(each.value): path for each in found if (path := self._state.path_of(each.value))}
+        return shared | super()._paths_for(found)
 
     def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
         if found.kind is kinds.FOREIGN:
@@ -403,24 +389,45 @@ class SideInventory(Inventory):
         return super()._entry_of(found, paths, storages)
 
 
-class _Copier(Inventory):
-    """A `defaultdict` whose factory only the program has becomes a `dict`."""
+class Absent:
+    """In a copy of a commit, it stands for an object that only the program can make."""
 
-    def _read(self, kind: kinds.Kind, value: Any) -> Any:
-        lacks_factory = type(value) is collections.defaultdict and kind.make(kind.saved(value)) is None
-        return dict(value) if lacks_factory else kind.read(value)
+    saved: Any = None
 
-    def _is_listed(self, found: _Found, paths: dict[int, str]) -> bool:
-        return type(found.value) is collections.defaultdict or super()._is_listed(found, paths)
+    def state_dict(self) -> Any:
+        if self.saved is None:
+            raise TypeError("a model, an optimizer or a constant gets its committed values only as the loop begins")
+        return self.saved[0]
 
 
-def copy_of(data: Any, allow_pickle: bool) -> Any:
-    """A deep copy, made as a replacement would. `copy.deepcopy` fails on some objects that commits can hold."""
-    copier = _Copier({}, allow_pickle)
-    copier.root["lost_ranks"] = data
-    packed = copier.pack(storages := StorageWriter())
-    copier.unpack(packed, storages.buffers())
-    return copier.root["lost_ranks"]
+class _Copy(Inventory):
+    """Loads a commit into new objects. A `defaultdict` whose factory only the program has becomes a `dict`."""
+
+    def __init__(self, allow_pickle: bool):
+        super().__init__({}, allow_pickle)
+        self._absent: dict[str, Absent] = collections.defaultdict(Absent)
+
+    def original_at(self, path: str) -> Any:
+        return self.root if path == "state" else self._absent[path]
+
+    def _fits(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
+        return own is self.root
+
+    def _loads(self, own: Any, kind: kinds.Kind, saved: Any) -> bool:
+        if kind is kinds.HOLDER:
+            own.saved = saved[1]
+        if kind is kinds.GENERATOR:
+            return kind.make(saved) is not None
+        return not isinstance(kind, (kinds.Holder, kinds.Opaque, kinds.Sharded))
+
+    def _make(self, kind: kinds.Kind, saved: Any) -> Any:
+        return {} if kind is kinds.TABLE and saved[0] is None else kind.make(saved)
+
+
+def copy_of(commit: Mapping[str, Any], name: str, allow_pickle: bool) -> dict[str, Any]:
+    """The root of the inventory that a commit has under that name. No object of the program is touched."""
+    (copy := _Copy(allow_pickle)).unpack(commit[name], commit)
+    return copy.root
 
 
 def _joined(path: str, name: Any) -> str:
@@ -437,22 +444,13 @@ def _require_schedulers(found: list[_Found], others: list[Any]) -> None:
     scheduled = {id(vars(each).get("optimizer")) for each in objects if isinstance(each, kinds.SCHEDULER)}
     for each in found:
         if isinstance(each.value, torch.optim.Optimizer) and id(each.value) not in scheduled:
-            if kinds.is_scheduled(each.value.step):
+            if hasattr(each.value.step, "_wrapped_by_lr_sched") or hasattr(each.value.step, "_with_counter"):
                 raise _refusal(each, f"its scheduler is missing. So {_MAKE_IT_EARLIER}")
 
 
 def _turn_of(number: int, kind: int) -> tuple[int, int]:
     """As in a pickle, an object gets its state after its parts have got theirs."""
     return int(kind), -number if kinds.KINDS[kind] is kinds.PICKLED else number
-
-
-def _is_trained(value: Any) -> bool:
-    classes = torch.nn.Module, torch.nn.Parameter, torch.optim.Optimizer, kinds.SCHEDULER
-    return isinstance(value, classes) or (isinstance(value, torch.Tensor) and value.requires_grad)
-
-
-def _is_program_made(value: Any) -> bool:
-    return hasattr(type(value), "load_state_dict")
 
 
 def _has_graph(value: Any) -> bool:

@@ -8,6 +8,7 @@ import copy
 import copyreg
 import dataclasses
 import hashlib
+import inspect
 import io
 import pickle
 import random
@@ -28,11 +29,12 @@ Parts = Iterable[tuple[Any, Any]]  # Each with its name or number.
 _NAMED = (torch.dtype, torch.layout, torch.memory_format, torch.qscheme)
 LEAVES = frozenset({type(None), bool, int, float, str, bytes, torch.device, torch.Size, *_NAMED})
 SCHEDULER: Any = getattr(torch.optim.lr_scheduler, "LRScheduler", torch.optim.lr_scheduler._LRScheduler)
+OWNERS = torch.nn.Module, torch.optim.Optimizer  # Of parameters, hooks and methods.
 SCALER: Any = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)
 _HOOK_ATTRIBUTES = {name for name in vars(torch.nn.Module()) if "hook" in name} | {
     f"_optimizer_{call}_{when}_hooks" for call in ("step", "state_dict", "load_state_dict") for when in ("pre", "post")
 }
-HOOK_TABLES = *sorted(_HOOK_ATTRIBUTES), "_post_accumulate_grad_hooks"
+_HOOK_TABLES = *sorted(_HOOK_ATTRIBUTES), "_post_accumulate_grad_hooks"
 
 
 def to_plain(value: Any) -> tuple[str, Any] | None:
@@ -602,11 +604,6 @@ def _is_method(owner: Any, name: str, held: Any) -> bool:
     return callable(held) and (name == "_compiled_call_impl" or callable(getattr(type(owner), name, None)))
 
 
-def is_scheduled(step: Any) -> bool:
-    """Whether a scheduler has wrapped this method of an optimizer."""
-    return hasattr(step, "_wrapped_by_lr_sched") or hasattr(step, "_with_counter")
-
-
 def replacement(owner: Any, name: str, held: Any) -> Any:
     """What that attribute calls instead of a method of the owner's class, or `None`. A scheduler's wrapper only counts
     the calls of what it wraps. It is known by its globals, since `functools.wraps` passes its name and its marks on."""
@@ -614,6 +611,7 @@ def replacement(owner: Any, name: str, held: Any) -> Any:
         return None
     if getattr(held, "__globals__", None) is vars(torch.optim.lr_scheduler):
         held = held.__wrapped__
+        method = inspect.unwrap(method, stop=lambda each: each is held)  # `torch.compile` may have wrapped it since.
     elif isinstance(held, types.MethodType) and held.__self__ is owner:
         held = held.__func__
     return None if held is method else held
@@ -641,8 +639,13 @@ def parametrized_in(owner: Any) -> list[str]:
 
 def hook_tables_of(value: Any) -> list[dict[int, Any]]:
     """Those of a tensor, a module or an optimizer. Their keys are the numbers of the hooks' handles."""
-    tables = (getattr(value, name, None) for name in HOOK_TABLES)
+    tables = (getattr(value, name, None) for name in _HOOK_TABLES)
     return [each for each in tables if isinstance(each, dict)]
+
+
+def hooks_of(owner: Any) -> list[tuple[dict[int, Any], int, Any]]:
+    """Each after its table and its number there."""
+    return [(table, *entry) for table in hook_tables_of(owner) for entry in table.items() if callable(entry[1])]
 
 
 def _reshard(module: Any) -> None:
@@ -682,7 +685,7 @@ def kind_of(value: Any) -> Kind | None:
         return kind
     if isinstance(value, torch.Tensor):
         return _kind_of_tensor(value)
-    if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)):
+    if isinstance(value, OWNERS):
         return SCRIPT if isinstance(value, torch.jit.ScriptModule) else ATTRIBUTES
     if hasattr(cls, "load_state_dict"):
         return HOLDER

@@ -74,9 +74,7 @@ class LostState:
         self._outside: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
         self._loaders: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()  # Their `id`s, by iterator.
         self._refusal: str | None = None  # For the next commit.
-        self._drawing: dict[
-            Any, Any
-        ] = {}  # The generators of the loaders since the last commit, with their states then.
+        self._drawing: dict[Any, Any] = {}  # The generators of the loaders since the last commit, as they were then.
         self._left: dict[Any, Any] = {}  # Those that had moved by the last commit that had loaders, with their states.
         self._hooks: list[tuple[Any, Any]] = []  # Each hook and its state, with their mark when it was registered.
 
@@ -117,9 +115,7 @@ class LostState:
     def begin_loop(self) -> None:
         helpers = _instances_of([torch.nn.Module, torch.optim.Optimizer, SCALER, SCHEDULER, _BaseDataLoaderIter])
         held = {id(each) for inventory in self._inventories for each in inventory.objects() if self.restores(each)}
-        found = [
-            each for each in helpers if id(each) not in held
-        ]  # A commit may have put an original out of the state.
+        found = [each for each in helpers if id(each) not in held]  # A commit may have dropped an original.
         self._outside.update((each, _progress_of(each)) for each in found if not isinstance(each, torch.nn.Module))
         modules = [each for each in found if isinstance(each, torch.nn.Module)]
         self._outsiders = Outsiders(modules, lambda each: id(each) in held)

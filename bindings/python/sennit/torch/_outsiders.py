@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import collections
-import contextlib
 import functools
 import sys
 import types
@@ -17,6 +16,7 @@ import torch
 from .. import _values
 from ._hook_variables import is_library
 from ._kinds import GENERATOR, GENERATOR_CLASSES, LEAVES
+from ._reach import attributes_of
 
 
 def state_of(generator: Any) -> Any:
@@ -36,8 +36,7 @@ def reached_from(roots: Iterable[Any], enters: Callable[[type], bool] = lambda _
         elif cls in (list, tuple, collections.deque):
             unread += () if LEAVES.issuperset(map(type, value)) else value
         elif not issubclass(cls, (type, types.ModuleType)) and enters(cls):
-            with contextlib.suppress(AttributeError, TypeError):
-                unread.append(object.__getattribute__(value, "__dict__"))
+            unread += attributes_of(value).values()
 
 
 def _generators_of_program() -> Iterator[Any]:

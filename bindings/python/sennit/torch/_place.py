@@ -32,7 +32,7 @@ _PASSING_ON = zip, enumerate, itertools.islice, itertools.cycle
 _STEPS_OF_LOOPS = "FOR_ITER", "SEND", "YIELD_FROM"  # Python's instructions for `for` and `yield from`.
 
 
-def _frames_of_program() -> list[types.FrameType]:
+def frames_of_program() -> list[types.FrameType]:
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     return [each for each in frames if each.f_globals.get("__package__") != __package__]
 
@@ -77,10 +77,10 @@ class Place:
         self._thread = threading.get_ident()
 
     def note(self) -> None:
-        self.calls = [(each.f_code, each.f_lineno) for each in _frames_of_program()]
+        self.calls = [(each.f_code, each.f_lineno) for each in frames_of_program()]
 
     def check(self) -> None:
-        frames = _frames_of_program()
+        frames = frames_of_program()
         is_loop = dis.opname[frames[0].f_code.co_code[frames[0].f_lasti]] in _STEPS_OF_LOOPS
         calls = [(each.f_code, each.f_lineno) for each in frames]
         if not is_loop or calls != self.calls or threading.get_ident() != self._thread:

@@ -86,7 +86,7 @@ class Variables:
             elif issubclass(cls, (type, types.FunctionType, types.MethodType, functools.partial, property)):
                 unread += _referents_of(value, self._names)
             elif not issubclass(cls, types.ModuleType):
-                unread += cls, *_attributes_of(value).values()
+                unread += cls, *attributes_of(value).values()
         self._owners = list(seen.values())
         self._first = self._values()
 
@@ -104,11 +104,11 @@ class Variables:
                 values += _referents_of(owner, set())
             else:
                 reads_all = callable(owner) and is_of_a_library(owner)  # The names in a library's code are not known.
-                values += (each for name, each in _attributes_of(owner).items() if reads_all or name in self._names)
+                values += (each for name, each in attributes_of(owner).items() if reads_all or name in self._names)
         return values
 
 
-def _attributes_of(value: Any) -> dict[str, Any]:
+def attributes_of(value: Any) -> dict[str, Any]:
     """It runs none of the object's code."""
     try:
         return dict(object.__getattribute__(value, "__dict__"))

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
@@ -25,12 +27,23 @@ class RollCall:
         self.refusal: str | None = None  # It stands even if the program catches it.
         self._all_were_sent = False  # Whether the last vote has found a send for each receive.
 
-    def answer(self, commits: bool, wait: bool, refusal: str | None) -> None:
+    def answer(self, commits: bool = True, wait: bool = True, refusal: str | None = None) -> None:
         """Every rank calls this before each commit, and when `train` has returned. All of them raise any one's
         `refusal`, since they would outlive that rank and go on."""
         self.refusal = self.refusal or self._vote(commits, wait, refusal)
         if self.refusal:
             raise RuntimeError(self.refusal)
+
+    def vote_on(self, attempt: Callable[[], Any], wait: bool = True) -> Any:
+        """Answers for a commit, with the attempt's error if there is one."""
+        try:
+            result = attempt()
+        except (TypeError, ValueError, RuntimeError) as error:
+            with contextlib.suppress(RuntimeError):
+                self.answer(True, wait, str(error))
+            raise
+        self.answer(True, wait)
+        return result
 
     def pending(self) -> list[Operation]:
         """The loop's collectives and receives that may yet write to a tensor. Other threads keep to no rounds."""

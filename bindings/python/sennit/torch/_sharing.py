@@ -23,17 +23,14 @@ class Sharing:
 
     def __init__(self, record: Any, added_at: Callable[[str], Any]):
         self._entries, self._added_at = _values.loads(record), added_at
-        self._of_state: list[Any] | None = None  # Its objects, by their entries' numbers, once it is loaded.
+        self.of_state: list[Any] | None = None  # Its objects, by their entries' numbers, once it is loaded.
 
     def offer(self, owns: list[Any], is_original: Callable[[Any], bool]) -> None:
         """Amends the objects that a load's entries go into. `train` names those that it has added, so they stay."""
         taken = set(map(id, owns))
         for in_state, in_added, path in self._entries:
-            if self._of_state is not None:
-                owns[in_added] = self._of_state[in_state]
+            if self.of_state is not None:
+                owns[in_added] = self.of_state[in_state]
             elif path and (added := self._added_at(path)) is not None:
                 if id(added) not in taken and not is_original(owns[in_state]):
                     owns[in_state] = added
-
-    def note(self, objects: list[Any]) -> None:
-        self._of_state = objects

@@ -9,15 +9,9 @@ from typing import Any, NoReturn, TypeVar
 from torch.utils.data import default_collate
 
 from ._batches import Batch, Dealer
-from ._older_position import EndOfEpoch, sample_in
+from ._older_position import AFTER_LAST_BATCH, sample_in
 
 T = TypeVar("T")
-
-USE_STEPS = """In place of `while state.step < count`, `state.step += 1` and `state.commit()`, write:
-
-    for step in state.steps(count):
-
-For epochs of a data set, write `for batch in state.batches(dataset, batch_size, epochs=count)`."""
 
 
 class Keeper:
@@ -26,36 +20,23 @@ class Keeper:
     plan: Any = b""  # The `Dealer`'s for the epoch that is under way. Commits hold it.
     older_ranks = 0  # How many made the commit that the job has begun with, if that is of an earlier release.
 
-    def watch(self, readers: list[Any]) -> Callable[[], Any]:
-        """Returns a function whose value changes with whatever these objects can read of the state."""
-        return tuple
+    def watch(self, readers: list[Any]) -> tuple[Callable[[], Any], Callable[[], bool]]:
+        """Returns a function whose value changes with whatever these objects can read of the state, and one that tells
+        whether a variable of theirs has got another value since."""
+        return tuple, bool
 
-    def watch_variables(self, readers: list[Any]) -> Callable[[], bool]:
-        """Returns a function that tells whether a variable of these objects has got another value since."""
-        return bool
-
-    def restore(self, made_by_train: dict[str, Any]) -> None:
-        pass
+    def restore(self, made_by_train: dict[str, Any], is_told: bool = False) -> None:
+        """`is_told` if the program has said that it expects first values."""
 
     def begin_loop(self) -> bool:
         """Returns whether the state is now that of a commit."""
         return False
-
-    def reload(self) -> Callable[[], Any]:
-        """See `EndOfEpoch`."""
-        return tuple
-
-    def originals(self, cls: type) -> list[Any]:
-        return []
 
     def commit(self, wait: bool, most_ranks: int | None = None) -> None:
         pass
 
     def end_loop(self) -> None:
         """The loop has run out. A `break` does not lead here."""
-
-    def count_step(self) -> None:
-        pass
 
 
 class Loop(Iterator[T]):
@@ -85,6 +66,10 @@ class State:
 
     It holds tensors, plain data and random generators. It also holds models, optimizers and whatever else has
     `load_state_dict`, which must be there when `survive` is called, since a replacement needs them too.
+
+    Until its loop begins, every call of `train` finds the whole state as the first call did. Models, optimizers,
+    schedulers and generators may be read there. For the rest, `state.first.NAME` is the state's own object, which the
+    loop restores in place, and `state.saved.NAME` is a copy of what the last commit holds.
     """
 
     __slots__ = ("_keeper", "__dict__", "__weakref__")  # `_keeper` is no part of the state, and so is not in `vars`.
@@ -128,13 +113,15 @@ class State:
         collate_fn: Callable[[list[Any]], Any] = default_collate,
         every: int = 1,
         wait: bool = True,
+        end_older_epoch: Callable[[], object] | None = None,
         **loader_options: Any,
     ) -> Iterator[Batch]:
         """Like `steps`, but gives this rank's batches of so many epochs. `state.epoch` and `state.sample` are the
         position of the whole job, so each sample is used once in each epoch, even if the job shrinks or grows.
 
         `shuffle` may be a function from the epoch to all of its indices. That function and the data set find the global
-        generators seeded from `seed` and the position. Further options, such as `num_workers`, go to a `DataLoader`."""
+        generators seeded from `seed` and the position. Further options, such as `num_workers`, go to a `DataLoader`.
+        `end_older_epoch` is called if an earlier release has committed between an epoch's last batch and its end."""
         _check_interval(every)
         dealer = Dealer(dataset, operator.index(batch_size), shuffle, operator.index(seed), drop_last, collate_fn)
         if not loader_options.get("in_order", True):
@@ -142,7 +129,7 @@ class State:
 
         def rounds() -> Iterator[Batch]:
             is_committed = self._keeper.begin_loop()
-            yield from self._find_position(dealer, is_committed)
+            self._find_position(dealer, is_committed, end_older_epoch)
             if not is_committed:
                 self._keeper.commit(wait, dealer.ranks)
             while epochs is None or self.epoch < epochs:
@@ -160,13 +147,9 @@ class State:
 
     def restore(self, **made_by_train: Any) -> None:
         """Adds what only `train` can make, such as a sharded model and its optimizer, to the commits. They get what
-        their namesakes held at the last one: models, optimizers and schedulers as the loop begins, and the rest at
-        once. `train` may call this once, before its loop."""
+        their namesakes held at the last one as the loop begins. `train` may call this once, before its loop. For other
+        objects than models, optimizers, schedulers and generators, call it as `state.first.restore`."""
         self._keeper.restore(made_by_train)
-
-    def commit(self, *, wait: bool = True) -> NoReturn:
-        """Raises an error that shows how to use `steps` instead."""
-        raise RuntimeError(f"the state's own loop now makes the commits. {USE_STEPS}")
 
     def _round(self, value: T, **following: int) -> Iterator[T]:
         """Gives the value to the loop's body, and then moves the position on."""
@@ -177,16 +160,15 @@ class State:
                 raise RuntimeError(f"the state's loop counts `state.{name}` itself: remove the line that changes it")
         vars(self).update(following)
 
-    def _find_position(self, dealer: Dealer, is_committed: bool) -> Iterator[Batch]:
+    def _find_position(self, dealer: Dealer, is_committed: bool, end_epoch: Callable[[], object] | None) -> None:
         own = vars(self)
         if "sample" not in own and (self.step or is_committed):
             sample = sample_in(own, dealer, self._keeper.older_ranks or dealer.ranks)
             own["sample"] = len(dealer.dataset) if sample is None else sample
             if is_committed and sample is None:
-                batch, *_ = next(dealer.rest_of_epoch(self.epoch, 0, dealer.plan_for(self.epoch), {}, self._keeper))
-                end: Any = EndOfEpoch(self._keeper.reload, self._keeper.originals)
-                with end.round():
-                    yield batch._replace(begins_epoch=False, ends_epoch=end)
+                if end_epoch is None:
+                    raise RuntimeError(AFTER_LAST_BATCH)
+                end_epoch()
                 own.update(epoch=self.epoch + 1, sample=0)
         own.setdefault("epoch", 0)
         own.setdefault("sample", 0)
@@ -198,12 +180,9 @@ class State:
             return Keeper()
         if name == "lost_ranks":
             return ()
+        if name in ("first", "saved") and type(self._keeper) is Keeper:
+            return self
         raise AttributeError(name)
-
-    def __setattr__(self, name: str, value: Any) -> None:
-        if name == "step" and value != self.step:
-            self._keeper.count_step()
-        object.__setattr__(self, name, value)
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self)

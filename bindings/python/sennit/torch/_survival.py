@@ -7,7 +7,7 @@ import functools
 import gc
 import os
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
 from typing import TypeVar
 
@@ -16,17 +16,18 @@ import torch.distributed as dist
 
 from ..checkpoint import Checkpoint
 from ..errors import PeerFailed
-from ..job import Job, join
+from ..job import join
 from . import _joining
 from ._channel import sends_ahead
 from ._commits import Commits
+from ._detached import LentTensors
 from ._first_state import FirstState
 from ._generators import global_generators
 from ._hooks import Hooks
 from ._inventory import Inventory
 from ._resizing import Resizing
 from ._roll_call import RollCall
-from ._state import Keeper, State
+from ._state import State
 from ._storages import StorageWriter
 from ._stores import NoStore
 from ._wrappers import Accumulators, Wrappers
@@ -52,11 +53,6 @@ def _unspecialized_scripts() -> Iterator[None]:
         _set_fusion_strategy(before)
 
 
-def _machines_of(job: Job) -> list[int]:
-    """For each rank, the lowest on its machine."""
-    return list(map(int, job.world.all_gather(job.world.split_by_machine().job_rank(0))))
-
-
 # `allow_pickle` commits a state that holds instances of any class; no gain in speed was measured. It is off because
 # loading a pickle runs whatever its sender chose. Turn it on only if every holder of the job's key may run code in this
 # process. See journal/bugs/suspected-torch.md.
@@ -69,7 +65,12 @@ def survive(
     allow_pickle: bool = False,
     copies: int = 2,
     folder: str | os.PathLike[str] | None = None,
+    may_start_fresh: bool = False,
+    may_lack_disks: bool = False,
     grow_to: int | None = None,
+    per_rank: Iterable[str] | None = None,
+    added: Iterable[str] = (),
+    deleted: Iterable[str] = (),
 ) -> T:
     """Makes the default process group, and returns `train(state)` once every rank's call has returned.
 
@@ -79,14 +80,17 @@ def survive(
     `train` must itself make whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
 
     The spares of a job that has some replace lost ranks at once. With `grow_to` they are also added at a commit, until
-    the job has that many ranks. A rank that has had notice leaves at the next commit, by `SystemExit(0)`, as does a
-    spare that is never needed.
+    the job has that many ranks. An added rank gets rank 0's commit, but keeps the first values of the attributes that
+    `per_rank` names. A rank that has had notice leaves at the next commit, by `SystemExit`, as does a spare that is
+    never needed. The status is 75 if all ranks have left, and else 0.
 
     What the state holds must be tensors and plain data, unless every rank gives `allow_pickle`, and so lets the others
     run code in it. Raises `sennit.DataLost` if more than `copies` machines have failed at once and taken a rank's state
     with them, and `sennit.WrittenOff` in a process that the job has gone on without.
 
     With a `folder`, commits are also written there in the background, and a later job goes on from the last of those.
+    `may_start_fresh` and `may_lack_disks` are those of `sennit.Checkpoint`. If an earlier release wrote the commit and
+    it lacks an attribute, name that as `added` since, or as `deleted` by the loop.
     """
     if dist.is_initialized() or _joining.has_joined():
         raise RuntimeError(
@@ -94,30 +98,39 @@ def survive(
         )
     if grow_to is not None and grow_to < 1:
         raise ValueError(f"a job cannot grow to {grow_to} ranks")
+    if grow_to is not None and per_rank is None:
+        raise TypeError(
+            "an added rank gets rank 0's commit, so `grow_to` needs `per_rank=[...]`: the names of the attributes of "
+            "`State` that hold each rank's own share, such as a count that is later summed. If none does, add "
+            "`per_rank=[]`"
+        )
+    told = {"per_rank": list(per_rank or ()), "added": list(added), "deleted": list(deleted)}
+    for argument, name in ((argument, name) for argument, names in told.items() for name in names):
+        if name not in vars(state) or name in ("step", "epoch", "sample"):
+            raise ValueError(f"`{argument}` takes a list of the program's attributes of `State`, and {name!r} is none")
     inventory = Inventory(vars(state), allow_pickle, global_generators())
     inventory.pack(StorageWriter())  # What cannot be committed is refused before any other rank waits for this one.
     (hooks := Hooks(inventory)).record()
+    lent = LentTensors([inventory])
     accumulators = Accumulators(inventory.originals(torch.Tensor).values())
     job = join(timeout.total_seconds(), survive=True, **_joining.SETTINGS)
     joined, store = _joining.adopt(job, from_launcher=True, survives=True), NoStore()
-    checkpoint_named = functools.partial(Checkpoint, job, copies, folder=folder)
+    # `Resizing` refuses another size itself, by the names of this function's arguments.
+    allowed = dict(may_start_fresh=may_start_fresh, may_lack_disks=may_lack_disks, may_grow=True, may_shrink=True)
+    checkpoint_named = functools.partial(Checkpoint, job, copies, folder=folder, **allowed)
     checkpoints = checkpoint_named(name="sennit.torch"), checkpoint_named(name="sennit.torch.beginning")
     first_state = FirstState(job, state, allow_pickle)
-    changes_size = wait_for_replacements is not None or grow_to is not None
-    resizing, roll_call, has_folder = Resizing(job, grow_to), RollCall(joined), folder is not None
+    resizing, roll_call = Resizing(job, grow_to, wait_for_replacements is not None), RollCall(joined)
     while True:
         wrappers = Wrappers()
         try:
-            commits = Commits(*checkpoints, inventory, wrappers, changes_size, resizing, hooks, roll_call, has_folder)
-            has_commit = commits.go_back(job.size, first_state.share)
-            joined.machines = commits.machines = commits.machines or _machines_of(job)
-            if not has_commit:
-                first_state.share()
-                commits.save_first()
+            commits = Commits(*checkpoints, inventory, hooks, wrappers, resizing, roll_call, folder is not None, told)
+            commits.go_back(first_state.share)
+            lent.require_kept()
+            joined.machines = commits.machines
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
-            state._keeper = commits
-            with _unspecialized_scripts(), commits.watching():
-                result = commits.call(lambda: train(state))
+            with _unspecialized_scripts():
+                result = commits.call(train, state)
             commits.finish()
             job.finish()
             return result
@@ -127,8 +140,6 @@ def survive(
             joined.revoke()  # To the others, any way of leaving is a failure that they outlive.
             if not recovers or roll_call.refusal:
                 raise
-        finally:
-            state._keeper = Keeper()
         joined.close_groups()
         sends_ahead.pop(job, None)
         if dist.is_initialized():
@@ -138,4 +149,4 @@ def survive(
         hooks.drop_later()
         accumulators.drop_hooks_of_train(wrappers.reducers)
         if job.recover(wait_for_replacements).has_left:
-            raise SystemExit(0)
+            raise SystemExit(job.exit_status())

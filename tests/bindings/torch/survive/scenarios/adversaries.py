@@ -23,7 +23,7 @@ def teach_critic(judge: nn.Module, fake: torch.Tensor, number: int, is_fatal: bo
 
 def freezing(state: State, generate: nn.Module, judge: nn.Module) -> None:
     """The critic is frozen while the generator learns."""
-    state.calls, state.began = state.calls + 1, time.time()
+    state.calls, state.began = state.first.calls + 1, time.time()
     for index in state.steps(6):
         if has("note"):
             state.batch = index

@@ -14,7 +14,7 @@ from sennit.torch import State, survive
 
 
 def train(state: State) -> str:
-    found = f"begins at step {state.step} with the anchor {state.weight.item()}\n"
+    found = f"begins at step {state.saved.step} with the anchor {state.weight.item()}\n"
     for step in state.steps(int(sys.argv[2]), wait=False):
         state.weight.data += 1
         if step == 3 and sys.argv[3:]:

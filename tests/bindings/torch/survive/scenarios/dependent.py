@@ -88,10 +88,11 @@ def renewing() -> None:
                 ddp.train()
             if step == 3:
                 if has("head"):
-                    state.model[2] = nn.Linear(8, 8)
+                    model[2].weight, model[2].bias = nn.Linear(8, 8).parameters()
                 if has("model"):
                     state.model = copy.deepcopy(model)
-                state.optimizer = torch.optim.Adam(state.model.parameters(), lr=0.01)
+                optimizer.state.clear()
+                optimizer.param_groups[0]["params"] = list(model.parameters())
                 ddp = DistributedDataParallel(
                     state.model, find_unused_parameters=True, **({"broadcast_buffers": False} if has("options") else {})
                 )
@@ -141,7 +142,7 @@ def overlapping() -> None:
 
     def train(state: State) -> None:
         work, group, pool = None, dist.new_group(), ThreadPoolExecutor(1)
-        state.restore(herald=(herald := Herald(state)))
+        state.first.restore(herald=(herald := Herald(state)))
         for step in state.steps(10):
             strike(state)
             if has("thread") and step == 8 + rank:
@@ -206,14 +207,14 @@ def tuning() -> None:
     """The model gets a new head, and `train` makes the optimizer. In the control, `State` lacks the model too."""
 
     def train(state: State) -> Any:
-        if not has("in_round") and not (has("first_call") and state.step):
+        if not has("in_round") and not (has("first_call") and state.first.step):
             model[2] = nn.Linear(8, 8)
         head, learner = model[2], torch.optim.Adam(model.parameters(), 0.01)
         state.restore(learner=learner, **{} if trial.words[1:] else {"model": model})
         ddp = DistributedDataParallel(model)
         for step in state.steps(30):
             if has("in_round") and step == 4:
-                model[2] = nn.Linear(8, 8)
+                model[2].weight, model[2].bias = nn.Linear(8, 8).parameters()
                 learner.add_param_group({"params": model[2].parameters()})
                 ddp = DistributedDataParallel(model)
             strike(state)
@@ -231,14 +232,18 @@ class Average:
         return {"shadow": self.shadow}
 
     def load_state_dict(self, saved: dict[str, Any]) -> None:
-        self.shadow = copy.deepcopy(saved["shadow"])
+        if has("in_place"):
+            for own, each in zip(self.shadow, saved["shadow"]):
+                own.copy_(each)
+        else:
+            self.shadow = copy.deepcopy(saved["shadow"])
 
 
 def averaging() -> None:
     def train(state: State) -> float:
-        ddp, named = DistributedDataParallel(model), list(state.average.shadow)
+        ddp, named = DistributedDataParallel(model), list(state.first.average.shadow) if has("named") else []
         if has("changed"):
-            named[0].zero_()
+            state.first.average.shadow[0].zero_()
         for _ in state.steps(30):
             strike(state)
             learn(ddp, torch.randn(6, 8))
@@ -252,7 +257,7 @@ def averaging() -> None:
 def appending() -> None:
     def train(state: State) -> list[int]:
         ddp = DistributedDataParallel(model)
-        state.runs.append(history := [])
+        state.first.runs.append(history := [])
         for step in state.steps(30):
             strike(state)
             learn(ddp, torch.randn(6, 8))
@@ -265,7 +270,7 @@ def appending() -> None:
 def splitting() -> None:
     def train(state: State) -> None:
         torch.manual_seed(0)
-        if state.step == 0 or not has("first_call"):
+        if (state if has("unsaid") else state.first).step == 0 or not has("first_call"):
             model(next(iter(torch.utils.data.DataLoader(data, 4))))
         training, _ = torch.utils.data.random_split(data, [32, 8])
         ddp = DistributedDataParallel(model)
@@ -298,11 +303,12 @@ def configuring() -> None:
     model.config = progress if has("shared") else None
 
     def train(state: State) -> None:
-        ddp, size = DistributedDataParallel(model), progress["size"]
+        ddp, size = DistributedDataParallel(model), state.saved.progress["size"]
         for step in state.steps(16):
             strike(state)
             if step == 3:
                 size = progress["size"] = 8
+            assert progress["size"] == size and (model.config is progress or not has("shared"))
             learn(ddp, torch.randn(size, 8))
 
     run(train, progress=progress)
@@ -345,7 +351,7 @@ def ordering() -> None:
     def train(state: State) -> str:
         ddp = DistributedDataParallel(model)
         order = True if has("growing") else lambda _: state.losses.argsort(descending=True).tolist()
-        for batch in state.batches(state.pool, 4, epochs=3, shuffle=order):
+        for batch in state.batches(state.first.pool, 4, epochs=3, shuffle=order):
             strike(state)
             found = torch.zeros(40).index_fill_(0, batch.data % 40, learn(ddp, data[batch.data % 40]))
             dist.all_reduce(found)
@@ -394,22 +400,22 @@ def copying() -> None:
             def __getitem__(self, index: int) -> Tensor:
                 return data[index] * self.scale * settings.scale * (asked.scale if asked else scale)
 
-        def publish() -> None:
+        def publish(factor: Tensor) -> None:
             nonlocal scale
             if has("closure"):
-                scale = state.factor
+                scale = factor
             elif not asked:
-                (settings if has("settings") else dataset).scale = state.factor.item()
+                (settings if has("settings") else dataset).scale = factor.item()
 
         dataset, settings, scale = Scaled(), types.SimpleNamespace(scale=1.0), 1.0
         ddp, subset = DistributedDataParallel(model), torch.utils.data.Subset(dataset, range(40))
         asked = state if has("property") else None
-        publish()
+        publish(state.saved.factor)
         for batch in state.batches(subset, 4, epochs=3, num_workers=len(trial.words) - 1):
             strike(state)
             learn(ddp, batch.data)
             state.factor = state.factor * 0.9
-            publish()
+            publish(state.factor)
 
     State.scale = property(lambda state: state.factor)
     run(train, factor=torch.ones(()))

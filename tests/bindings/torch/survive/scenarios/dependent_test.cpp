@@ -22,8 +22,24 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
                                 control)};
 }
 
-/// The cases are those of methods.py. If each call sets the method, a kill must change nothing.
-/// If only a process's first call does, the job may also be refused.
+/// The case of dependent.py must be refused without a fault, on both ranks and with that text. The other is exact.
+Scenario refused(const char* name, const char* refused_case, const char* text, const char* exact_case) {
+  return {.name = name,
+          .versions = {kDebian, kLatestTorch},
+          .seconds = 16,
+          .cores = 2,
+          .script = fmt::format(R"sh(
+            source $here/compare.sh
+            unset PYTHONUNBUFFERED  # The ranks must write whole lines.
+            logged job 90 -n 2 --keep-going -- $python $here/dependent.py {} "$(mktemp -d)"
+            has 0 '^weights'
+            has 2 'Error: .*{}'
+            compare dependent "{} 1")sh",
+                                refused_case, text, exact_case)};
+}
+
+/// The cases are those of methods.py. If the method is set before `survive`, a kill must change nothing.
+/// If `train` sets it and does not only borrow it, the job is refused without a fault.
 Scenario sets_method(const char* name, const std::vector<std::string>& cases, const char* kill) {
   return {.name = name,
           .cases = cases,
@@ -33,45 +49,34 @@ Scenario sets_method(const char* name, const std::vector<std::string>& cases, co
           .script = fmt::format(R"sh(
             how=$1
             train() {{ OMP_NUM_THREADS=1 logged job 100 -n 2 --restart $(($# - 1)) -- $python $here/methods.py $how "$@"; }}
-            control train once
+            control train before
             calm=$(grep -m1 '^weights' $log)
             control has 2 "^$calm"
-            must train always {0}
+            must train before {}
             has 1 'restarting it'
             has 2 "^$calm"
-            if train once {0}; then
-              has 2 "^$calm"
-            else
-              must test $how != calibration
-              must grep -q 'RuntimeError: a failure removes the methods' $log
+            [[ $how != calibration ]] || exit 0
+            for when in once always; do
+              ! train $when || fail "it ran"
+              must grep -q 'has set the method .* before .survive' $log
               has 0 '^weights'
-            fi)sh",
+            done)sh",
                                 kill)};
 }
 
-Scenario still_open(const char* reason, Scenario row) {
-  row.open = reason;
-  return row;
-}
-
 const Scenarios kTable{
-    exact("survive_wraps_forward_twice", "patching", {"patching+in_train"}),
+    refused("survive_wraps_forward_twice", "patching+in_train", "has set the method", "patching"),
     sets_method("survive_gives_method_back_too_late", {"reference", "alias"}, "7"),
     sets_method("survive_new_scheduler_hides_wrapped_step", {"scheduler"}, "7"),
     sets_method("survive_refuses_method_of_setup", {"calibration"}, "setup"),
     exact("survive_splits_restored_optimizer_from_model", "tuning",
           {"tuning+before_loop", "tuning+in_round", "tuning+first_call"}),
-    still_open("The loop loads the object again, which replaces its tensors",
-               exact("survive_detaches_holders_tensors", "averaging", {"averaging+named"}, {kDebian})),
-    still_open(
-        "The loop must load an object that `train` has changed, which replaces its tensors",
-        exact("survive_detaches_changed_holders_tensors", "averaging+changed", {"averaging+changed+named"}, {kDebian})),
-    still_open("A later call's list lies at another place than the commit's",
-               exact("survive_detaches_list_added_before_loop", "appending", {"appending+named"}, {kDebian})),
-    still_open("A later call leaves out a draw, and so splits the data otherwise",
-               exact("survive_setup_draws_other_numbers", "splitting", {"splitting+first_call"}, {kDebian})),
+    refused("survive_detaches_holders_tensors", "averaging+named", "Let it .copy_", "averaging+named+in_place"),
+    refused("survive_detaches_changed_holders_tensors", "averaging+changed+named", "Let it .copy_", "averaging+changed"),
+    exact("survive_detaches_list_added_before_loop", "appending", {"appending+named"}),
+    refused("survive_setup_draws_other_numbers", "splitting+unsaid", "state.first.step", "splitting+first_call"),
     exact("survive_wraps_model_as_frozen_at_commit", "thawing", {"thawing+late", "gan", "wrapping_again"}),
-    exact("survive_never_reduces_new_parameters", "renewing", {"renewing+head", "renewing+model"}),
+    refused("survive_never_reduces_new_parameters", "renewing+model", "state.model.load_state_dict", "renewing+head"),
     exact("survive_forgets_wrapper_settings", "renewing", {"renewing+switches", "renewing+options"}),
     exact("survive_stops_reducing_after_cast", "casting", {"casting+double"}),
     exact("survive_commits_amid_async_collective", "overlapping",

@@ -15,16 +15,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import solo
 import torch
 from torch.utils.data import DataLoader
 
-import sennit
 from sennit.torch import State
-from sennit.torch._commits import Commits
-from sennit.torch._generators import global_generators
-from sennit.torch._hooks import Hooks
-from sennit.torch._inventory import Inventory
-from sennit.torch._wrappers import Wrappers
 
 STEPS = 6  # In three epochs.
 
@@ -150,17 +145,11 @@ def first_state() -> State:
 
 def run(train: Any, steps: Any = ()) -> Any:
     failing[:], state = steps, first_state()
-    hooks = Hooks(inventory := Inventory(vars(state), False, global_generators()))
-    checkpoint, beginning = (sennit.Checkpoint(job, copies=0, name=name) for name in ("commits", "beginning"))
-    with contextlib.closing(checkpoint), contextlib.closing(beginning):
+    process = solo.Process(state)
+    with solo.checkpoints() as pair:
         while True:
-            commits = state._keeper = Commits(checkpoint, beginning, inventory, Wrappers(), False, hooks=hooks)
-            if not commits.go_back():
-                commits.save_first()
-            with contextlib.suppress(Failure), commits.watching():
-                train(state)
-                fail_if_due(state)
-                commits.finish()
+            with contextlib.suppress(Failure):
+                process.call(lambda state: (train(state), fail_if_due(state)), pair)
                 return state.model.weight.tolist()
 
 
@@ -174,6 +163,8 @@ def programs_of(loop: str) -> Any:
     parts = textwrap.indent(textwrap.dedent(LOOPS[loop]), "    ").split("@")
     for at, (number, statement) in itertools.product(range(1, len(parts)), enumerate(STATEMENTS)):
         file = Path(sys.argv[1], f"{loop}_{at}_{number}.py")
+        if "for " not in "".join(parts[:at]):  # Before the loop.
+            statement = statement.replace("state.step", "state.saved.step").replace("state.scale", "state.first.scale")
         file.write_text(f"def train(state):{'pass'.join(parts[:at])}{statement}{'pass'.join(parts[at:])}")
         yield at, statement, runpy.run_path(str(file), globals())["train"]
 
@@ -184,7 +175,6 @@ first_state()  # The first optimizer imports much of torch.
 gc.freeze()  # Each of these thousands of loops looks through all other objects.
 warnings.simplefilter("ignore")
 torch.set_num_threads(1)
-with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
-    programs = ((loop, *each) for loop in sys.argv[2:] or LOOPS for each in programs_of(loop))
-    wrong = [f"{loop}, place {at}, `{statement}`" for loop, at, statement, train in programs if not is_exact(train)]
+programs = ((loop, *each) for loop in sys.argv[2:] or LOOPS for each in programs_of(loop))
+wrong = [f"{loop}, place {at}, `{statement}`" for loop, at, statement, train in programs if not is_exact(train)]
 sys.exit("\n".join(wrong) or 0)

@@ -60,7 +60,7 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared", "Reads"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
@@ -72,13 +72,7 @@ static const Scenarios kTable{
     {.name = "survive_misses_plain_changes",
      .cases = {"left_out", "repeated"},
      .script = "$python $here/hidden_state.py PlainChanges.test_$1"},
-    {.name = "survive_misses_state_outside",
-     .open = "A failure does not take back a variable that the state lacks, with no error",
-     .script = R"sh(
-      logged $python $here/hidden_state.py Unseen
-      control has 1 '^(OK|FAILED \(failures=1\))$'
-      has 1 '^OK$'
-    )sh"},
+    {.name = "survive_misses_state_outside", .script = "$python $here/hidden_state.py Unseen"},
     {.name = "survive_reorders_frozen_sets",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py FrozenSet"},
@@ -86,12 +80,8 @@ static const Scenarios kTable{
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py Renamed -k test_data"},
     {.name = "survive_detaches_parts_of_new_optimizer",
-     .open = "A variable that a round has moved to a new optimizer's or model's part names the old one again",
-     .script = R"sh(
-      logged $python $here/hidden_state.py Renamed -k optimizers_group -k teachers_weights
-      control has 1 '^(OK|FAILED \(failures=.\))$'
-      has 1 '^OK$'
-    )sh"},
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py Renamed -k optimizers_group -k teachers_weights"},
     {.name = "survive_refuses_iterative_pruning",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py Pruning"},
@@ -106,62 +96,29 @@ static const Scenarios kTable{
      .script = "$python $here/hidden_state.py WrappedStep -k round"},
     {.name = "survive_gives_new_module_old_hooks",
      .versions = {kDebian, kLatestTorch},
-     .script = "$python $here/hidden_state.py MovedHooks"},
+     .script = "$python $here/hidden_state.py NewModules"},
     {.name = "survive_shifts_variables_of_hooks",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py RemovedHook"},
-    {.name = "survive_refuses_method_set_once",
-     .open = "A method that `train` sets once in each process ends the survivors of a failure",
-     .script = R"sh(
-      logged $python $here/hidden_state.py MethodSetOnce
-      control has 1 '^(OK$|RuntimeError: .*step. again)'
-      has 1 '^OK$'
+    {.name = "survive_refuses_method_after_shrink", .seconds = 20, .script = R"sh(
+      weights() { logged job 120 -n 2 --keep-going -- $python $here/methods_that_differ.py $*; grep -m 1 ^weights $log; }
+      calm=$(weights before -1); control is "$calm" 'weights *'
+      is "$(weights before 7)" "$calm"
+      is "$(weights if_many -1)" ''
+      must grep -q 'has set the method .state.optimizer.step' $log
     )sh"},
-    {.name = "survive_refuses_method_after_shrink",
-     .seconds = 20,
-     .open = "A method that only a larger job sets ends the survivor of a job that shrinks",
-     .script = R"sh(
-      weights() { logged job 120 -n 2 --restart 0 -- $python $here/methods_that_differ.py $*; grep -m 1 ^weights $log; }
-      calm=$(weights always 7); control is "$calm" 'weights *'
-      control is "$(weights if_many -1)" "$calm"
-      is "$(weights if_many 7)" "$calm"
-    )sh"},
-    {.name = "survive_refuses_compiled_lbfgs_scheduler",
-     .versions = {kLatestTorch},
-     .seconds = 30,
-     .open = "A scheduler's wrapper passes for the program's once torch.compile has patched the optimizer's class",
-     .script = R"sh(
+    {.name = "survive_refuses_compiled_lbfgs_scheduler", .versions = {kLatestTorch}, .seconds = 30, .script = R"sh(
       weights() { logged job 120 -n 2 --restart 1 -- $python $here/methods_that_differ.py $*; grep ^weights $log | uniq; }
       calm=$(weights compiled -1); control is "$calm" 'weights *'
       is "$(weights compiled 7)" "$calm"
     )sh"},
     {.name = "survive_drops_one_of_two_wrappers",
-     .open = "A wrapper that each call sets hides that another of the same method is missing",
-     .script = R"sh(
-      logged $python $here/hidden_state.py MethodWrappedTwice
-      control has 1 '^(OK$|AssertionError: Tuples differ)'
-      has 1 '^OK$'
-    )sh"},
-    {.name = "survive_refuses_method_of_each_round",
-     .open = "A method that each round sets before its use is refused",
-     .script = R"sh(
-      logged $python $here/hidden_state.py MethodOfEachRound
-      control has 1 '^(OK$|TypeError: .* other functions)'
-      has 1 '^OK$'
-    )sh"},
-    {.name = "survive_refuses_copy_with_stateful_hook",
-     .open = "A copy of a model is refused if one of its hooks holds a tensor",
-     .script = R"sh(
-      logged $python $here/hidden_state.py CopyWithStatefulHook
-      control has 1 '^(OK$|TypeError: .* other hooks)'
-      has 1 '^OK$'
-    )sh"},
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py MethodsOfTrain"},
+    {.name = "survive_refuses_method_of_each_round", .script = "$python $here/hidden_state.py MethodOfEachRound"},
     {.name = "survive_resets_tensor_of_copied_hook",
-     .open = "A round's copy of a model gets the first copy's hook, with that one's tensor",
-     .script = R"sh(
-      COPIES=0 control $python $here/hidden_state.py CopyOfHooksTensor
-      COPIES=1 $python $here/hidden_state.py CopyOfHooksTensor
-    )sh"},
+     .versions = {kDebian, kLatestTorch},
+     .script = "$python $here/hidden_state.py CopyOfHooksTensor"},
     {.name = "survive_skips_load_of_reopened_stream", .script = "$python $here/hidden_state.py Reopened"},
     {.name = "survive_loses_layout_of_arrays",
      .versions = {kDebian, kLatestTorch},
@@ -220,7 +177,7 @@ static const Scenarios kTable{
      .script = R"sh(
       refused() { ! logged job 100 -n 1 -- $python $here/shapes.py $1 "$(mktemp -d)" || fail "$1 ran"; has 1 "$2"; }
       refused never_committing '^(.rank0.: )?    for step in state.steps'
-      refused never_committing+commit '^(.rank0.: )?    for step in state.steps'
+      refused never_committing+assigning 'RuntimeError: .train. counts its own steps'
       refused restoring_late 'RuntimeError: .*only before its first'
       refused counting+function 'TypeError: .*`state.progress.report` cannot be committed'
       refused counting+functions 'TypeError: .*`state.functions\[0\]` cannot be committed'

@@ -10,7 +10,6 @@ import functools
 import gc
 import itertools
 import logging
-import os
 import random
 import sys
 import types
@@ -21,18 +20,15 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import solo
 import torch
 from torch import nn
 from torch.nn.utils import parametrize, prune
 from torch.utils.data import DataLoader, Subset, SubsetRandomSampler, WeightedRandomSampler
 
-import sennit
 from sennit.torch import State
-from sennit.torch._commits import Commits
-from sennit.torch._generators import global_generators
-from sennit.torch._hooks import Hooks
 from sennit.torch._inventory import Inventory, copy_of
-from sennit.torch._wrappers import Wrappers
+from sennit.torch._storages import StorageWriter
 
 EPOCHS, BATCHES = 2, 3
 STEPS = EPOCHS * BATCHES
@@ -72,24 +68,16 @@ def loop(state: State, inputs: Callable[[], torch.Tensor] = noise) -> None:
 def outcome(train: Code, prepare: Code, failing: tuple[int, ...] = (), is_replaced: bool = False) -> Any:
     global failures, history, total_calls
     failures, state = (each in failing for each in itertools.count()), None
-    checkpoint, beginning = (sennit.Checkpoint(job, copies=0, name=name) for name in ("commits", "beginning"))
-    with contextlib.closing(checkpoint), contextlib.closing(beginning):
+    with solo.checkpoints() as pair:
         while True:
             if state is None or is_replaced:
                 seed_all(0)
                 total_calls, history, model = 0, [], nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1))
                 optimizer, dice = torch.optim.SGD(model.parameters(), 0.01), np.random.default_rng(0)
                 prepare(state := State(model=model, optimizer=optimizer, dice=dice))
-                hooks = Hooks(inventory := Inventory(vars(state), hasattr(state, "pickled"), global_generators()))
-            try:
-                commits = Commits(checkpoint, beginning, inventory, Wrappers(), may_shrink=False, hooks=hooks)
-                if not commits.go_back():
-                    commits.save_first()
-                state._keeper = commits
-                with contextlib.suppress(Failure), commits.watching():
-                    return commits.call(functools.partial(train, state)), [each.tolist() for each in model.parameters()]
-            finally:
-                hooks.drop_later()
+                process = solo.Process(state, hasattr(state, "pickled"))
+            with contextlib.suppress(Failure):
+                return process.call(train, pair), [each.tolist() for each in model.parameters()]
 
 
 class Trials(unittest.TestCase):
@@ -252,7 +240,7 @@ class StatefulHooks(Trials):
 
     def test_a_hook_that_is_not_registered_again_is_refused(self) -> None:
         def train(state: State) -> None:
-            if state.step == 0:
+            if state.saved.step == 0:
                 state.model.register_forward_hook(Scale())
             loop(state)
 
@@ -330,7 +318,7 @@ class WaysBack(Trials):
 
     def test_the_variables_of_train_stay_those_of_the_state(self) -> None:
         def train(state: State, is_guarded: bool) -> Any:
-            if state.step == 0 or not is_guarded:
+            if state.first.step == 0 or not is_guarded:
                 state.log, state.total = [], torch.zeros(())
                 state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
             log, total, optimizer = state.log, state.total, state.optimizer
@@ -378,7 +366,7 @@ class WaysBack(Trials):
 
         def accumulating(state: State) -> None:
             rounds = iter(state.steps())
-            while state.step < STEPS:
+            for _ in range(STEPS):
                 step(state, sum(noise() * next(rounds) for _ in range(2)))
 
         def passed_on(state: State) -> Any:
@@ -445,7 +433,8 @@ class Samplers(Trials):
 
     def test_a_loader_may_have_a_generator_of_the_state(self) -> None:
         def train(state: State) -> None:
-            loader = DataLoader(range(BATCHES), shuffle=True, generator=getattr(state, "shuffler", torch.Generator()))
+            shuffler = getattr(state.first, "shuffler", torch.Generator())
+            loader = DataLoader(range(BATCHES), shuffle=True, generator=shuffler)
             for epoch in state.steps(EPOCHS + 1):
                 if hasattr(state, "seeds"):
                     loader.generator.manual_seed(epoch)
@@ -503,7 +492,11 @@ class Beginnings(Trials):
             if restores:
                 state.restore(extra=(extra := nn.Linear(4, 4)))
             first = (extra if restores else state.model[0]).bias.detach().clone()
-            rate, scale, numbers = state.optimizer.param_groups[0]["lr"], state.scale, itertools.count(state.step)
+            rate, scale, numbers = (
+                state.optimizer.param_groups[0]["lr"],
+                state.saved.scale,
+                itertools.count(state.saved.step),
+            )
             for number in state.steps(STEPS):
                 state.optimizer.param_groups[0]["lr"] = rate / (2 + number)
                 state.scale = scale = scale * 0.9
@@ -516,7 +509,7 @@ class Beginnings(Trials):
 
     def test_a_call_without_a_loop_returns_what_it_makes_of_the_committed_models(self) -> None:
         def train(state: State) -> Any:
-            if state.step < 2:
+            if state.saved.step < 2:
                 for number in state.steps(3):
                     state.optimizer.param_groups[0]["lr"] *= number < 2
                     step(state)
@@ -609,7 +602,7 @@ class OnceUnseen(Trials):
         self.expect_exact(lambda state: loop(state, lambda: (state.step == 2 and validate()) or noise()))
 
     def test_draw_when_resumed(self) -> None:
-        self.expect_exact(lambda state: counted(state, validate if state.step else int))
+        self.expect_exact(lambda state: counted(state, validate if state.saved.step else int))
 
     def test_variable_of_train(self) -> None:
         def train(state: State) -> None:
@@ -661,7 +654,7 @@ class PlainChanges(Trials):
 
     def test_repeated(self) -> None:
         def train(state: State) -> None:
-            state.scale *= 0.9
+            state.first.scale *= 0.9
             for batch in state.batches(range(BATCHES), 1, epochs=EPOCHS):
                 state.scale *= 0.9 if batch.begins_epoch else 1
                 step(state, torch.ones(2, 4) * state.scale)
@@ -672,14 +665,71 @@ class PlainChanges(Trials):
 class Unseen(Trials):
     """The program of journal/bugs/survive_misses_state_outside.md."""
 
-    def test_a_variable_of_train_is_restored_or_refused(self) -> None:
-        def train(state: State) -> None:
-            scale = 1.0
+    def test_only_what_the_state_holds_is_taken_back(self) -> None:
+        def train(is_held: bool, state: State) -> list[float]:
+            own, scales = types.SimpleNamespace(scale=1.0), []
+            state.scale = 1.0
             for _ in state.steps(STEPS):
-                step(state, noise() * (scale := scale * 0.9))
+                (owner := state if is_held else own).scale *= 0.5
+                scales.append(owner.scale)
+                step(state, noise() * owner.scale)
+            return scales[-1:]
 
-        with contextlib.suppress(TypeError):
-            self.assertEqual(outcome(train, id), outcome(train, id, (4,)))
+        self.expect_exact(functools.partial(train, True))
+        self.assertEqual(outcome(functools.partial(train, False), id)[0], [0.5**STEPS])
+        self.assertEqual(outcome(functools.partial(train, False), id, (4,))[0], [0.5 ** (STEPS - 4)])
+
+
+class Reads(Trials):
+    """Of the state's attributes before the loop."""
+
+    def test_only_what_is_trained_may_be_read_unsaid(self) -> None:
+        def prepare(state: State) -> None:
+            vars(state).update(log=[], stream=Stream(), layers=list(state.model), _count=0)
+
+        for name in "step", "log", "stream", "_count", "later", "lost_ranks":
+            train = loop_after(functools.partial(lambda name, state: getattr(state, name, None), name))
+            self.expect_refused(f"`state.saved.{name}`.*`state.first.{name}`", train, prepare)
+        self.expect_exact(loop_after(lambda state: (state.model, state.optimizer, state.dice, state.layers)), prepare)
+        self.expect_refused("`state.first.restore`", lambda state: state.restore(stream=Stream()))
+
+    def test_every_call_finds_the_first_state_and_a_copy_of_the_last(self) -> None:
+        def train(state: State) -> None:
+            state.first.restore(reader=(reader := Stream()))
+            first, saved = state.first, state.saved
+            self.assertEqual((first.step, first.log, first.stream.place, reader.place), (0, [], 0, 0))
+            self.assertEqual((saved.log, saved.stream.state_dict()), ([*range(saved.step)], {"place": saved.step}))
+            self.assertEqual(saved.reader.state_dict() if saved.step else {"place": 0}, {"place": saved.step})
+            log = first.log
+            saved.log.append(None)
+            for number in state.steps(STEPS):
+                self.assertEqual((log, reader.place, hasattr(state, "saved")), ([*range(number)], number, False))
+                log.append(number)
+                state.stream.place = reader.place = number + 1
+                step(state)
+
+        self.expect_exact(train, lambda state: vars(state).update(log=[], stream=Stream()))
+
+    def test_an_object_may_refer_to_tensors_of_the_state_that_rounds_replace(self) -> None:
+        def prepare(state: State) -> None:
+            state.total, state.stream, state.cycle = torch.zeros(()), Stream(), []
+            state.stream.state = state
+            state.cycle.append({"all": state.cycle})
+
+        def train(state: State) -> None:
+            state.last = torch.zeros(())
+            for number in state.steps(STEPS):
+                state.total, state.last = state.total + state.last, torch.tensor(number)
+                step(state, noise() * state.total)
+
+        self.expect_exact(train, prepare)
+
+    def test_a_hook_has_its_first_variables(self) -> None:
+        def train(state: State) -> None:
+            offset = state.model(torch.ones(2, 4)).detach()
+            loop(state, lambda: noise() + offset)
+
+        self.expect_exact(train, lambda state: state.model.register_forward_hook(Scale()))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -706,44 +756,54 @@ class FrozenSet(Trials):
             self.expect_exact(functools.partial(train, wrap, unwrap))
 
 
+def copy_model(state: State) -> None:
+    state.teacher = copy.deepcopy(state.model)
+
+
+def load_teacher(state: State) -> None:
+    state.teacher.load_state_dict(state.model.state_dict())
+
+
 class Renamed(Trials):
     """`train` names a part of the state before its loop, and again when a round has replaced that."""
 
     def test_an_optimizers_group(self) -> None:
-        def renew(state: State) -> Any:
-            state.optimizer = torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
-            return state.optimizer.param_groups[0]
+        def train(way: str, state: State) -> None:
+            def fresh() -> Any:
+                return torch.optim.SGD(state.model.parameters(), 0.02, momentum=0.5)
 
-        def train(renews_first: bool, state: State) -> None:
-            group = renew(state) if renews_first else state.optimizer.param_groups[0]
+            if way == "before the loop":
+                state.optimizer = fresh()
+            group = state.optimizer.param_groups[0]
             for number in state.steps(STEPS):
-                group = renew(state) if number == 1 else group
-                group["lr"] *= 0.9
+                if number == 1 and way == "replaced":
+                    state.optimizer = fresh()
+                elif number == 1 and way != "before the loop":
+                    state.optimizer.load_state_dict(fresh().state_dict())
+                group = state.optimizer.param_groups[0] if number == 1 and way != "asked" else group
+                (state.optimizer.param_groups[0] if way == "asked" else group)["lr"] *= 0.9
                 step(state, noise())
 
-        for renews_first in False, True:
-            self.expect_exact(functools.partial(train, renews_first))
+        self.expect_refused("write `state.optimizer.load_state_dict", functools.partial(train, "replaced"))
+        self.expect_refused("the variable `group`", functools.partial(train, "loaded"))
+        for way in "before the loop", "asked":
+            self.expect_exact(functools.partial(train, way))
 
     def test_a_teachers_weights(self) -> None:
-        def prepare(state: State) -> None:
-            state.teacher = copy.deepcopy(state.model)
-
-        def train(keeps_first: bool, state: State) -> None:
+        def train(renew: Code, state: State) -> None:
             weights = state.teacher.state_dict()
             for number in state.steps(STEPS):
                 if number == 1:
-                    prepare(state)
-                    weights = weights if keeps_first else state.teacher.state_dict()
+                    renew(state)
                 step(state, noise() + weights["0.bias"] + state.teacher[0].bias.data)
-                weights["0.bias"] += not keeps_first
+                weights["0.bias"] += 1
 
-        for keeps_first in False, True:
-            self.expect_exact(functools.partial(train, keeps_first), prepare)
+        self.expect_refused("write `state.teacher.load_state_dict", functools.partial(train, copy_model), copy_model)
+        self.expect_exact(functools.partial(train, load_teacher), copy_model)
 
     def test_data_that_has_moved(self) -> None:
         def train(state: State) -> Any:
-            if state.step == 0:
-                state.losses, state.history = [], []
+            state.losses, state.history = [], []
             for number in state.steps(STEPS):
                 step(state)
                 state.history.append(state.losses)
@@ -757,15 +817,19 @@ class Renamed(Trials):
             state.sums = make([0.0])
             return state.sums
 
-        def train(make: Any, state: State) -> None:
-            sums = state.sums
+        def train(make: Any, follows: bool, state: State) -> None:
+            sums = state.first.sums
             for number in state.steps(STEPS):
-                sums = prepare(make, state) if number == 1 else sums
-                sums[0] += 1
+                if number == 1:
+                    sums = (sums, prepare(make, state))[follows]
+                state.sums[0] += 1
                 step(state, noise() / float(state.sums[0] + 1))
 
         for make in list, collections.deque, np.array, torch.tensor, lambda each: dict(enumerate(each)):
-            self.expect_exact(functools.partial(train, make), functools.partial(prepare, make))
+            self.expect_exact(functools.partial(train, make, False), functools.partial(prepare, make))
+            self.expect_refused(
+                "variable `sums`", functools.partial(train, make, True), functools.partial(prepare, make)
+            )
 
 
 def falling(number: int, total: int) -> float:
@@ -821,41 +885,32 @@ def restore_schedule(state: State) -> None:
     state.restore(schedule=torch.optim.lr_scheduler.StepLR(state.optimizer, 1))
 
 
-class MethodSetOnce(Trials):
-    def test_it_is_allowed(self) -> None:
-        self.expect_exact(loop_after(only_once(clip_in_step)))
-
-
-class MethodWrappedTwice(Trials):
-    def test_it_is_exact_or_refused(self) -> None:
+class MethodsOfTrain(Trials):
+    def test_each_is_refused_without_a_failure(self) -> None:
         def halve(state: State) -> None:
             inner = state.optimizer.step
             state.optimizer.step = lambda: (inner(), state.model[0].bias.data.mul_(0.5))
 
-        train = loop_after(only_once(clip_in_step), halve)
-        expected = outcome(train, id)
-        try:
-            self.assertEqual(outcome(train, id, (2,)), expected)
-        except RuntimeError as error:
-            self.assertIn("step` again", str(error))
+        for changes in [only_once(clip_in_step)], [clip_in_step], [only_once(clip_in_step), halve]:
+            for prepare in id, add_schedule:
+                self.expect_refused("`state.optimizer.step`.*before `survive`", loop_after(*changes), prepare)
+        self.expect_refused("before `survive`", loop_after(halve), clip_in_step)
+        self.expect_refused("before `survive`", loop_after(lambda state: setattr(state.model, "forward", torch.tanh)))
+        self.expect_exact(loop, lambda state: (clip_in_step(state), halve(state)))
 
 
 class WrappedStep(Trials):
-    def test_once_in_each_process_or_in_each_call(self) -> None:
-        once = loop_after(only_once(clip_in_step))
-        for prepare in id, add_schedule:
-            self.expect_exact(loop_after(clip_in_step), prepare)
-            for failing in FAILURES:
-                self.assertEqual(outcome(once, prepare, failing, True), outcome(once, prepare))
-                self.assertRaisesRegex(RuntimeError, "step` again", outcome, once, prepare, failing)
+    def test_once_before_survive(self) -> None:
+        self.expect_exact(loop, clip_in_step)
+        self.expect_exact(loop, lambda state: (add_schedule(state), clip_in_step(state)))
 
     def test_once_under_a_scheduler_of_each_call(self) -> None:
-        self.expect_exact(loop_after(bind_clipping, restore_schedule))
         self.expect_exact(loop_after(restore_schedule), bind_clipping)
         self.expect_exact(loop_after(restore_schedule))
         for changes in (restore_schedule,), (fail_if_due, restore_schedule), (restore_schedule, fail_if_due):
-            train = loop_after(only_once(bind_clipping), *changes)
-            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (0,))
+            for failing in (), (0,):
+                train = loop_after(only_once(bind_clipping), *changes)
+                self.assertRaisesRegex(RuntimeError, "step`.*before `survive`", outcome, train, id, failing)
 
     def test_once_without_a_loop(self) -> None:
         def train(change: Code, state: State) -> None:
@@ -864,7 +919,7 @@ class WrappedStep(Trials):
 
         outcome(functools.partial(train, clip_in_step), id, (0,))
         once = functools.partial(train, only_once(clip_in_step))
-        self.assertRaisesRegex(RuntimeError, "step` again", outcome, once, id, (0,))
+        self.assertRaisesRegex(RuntimeError, "step`.*before `survive`", outcome, once, id, (0,))
 
     def test_once_in_each_call_but_only_for_the_setup(self) -> None:
         def borrow(state: State) -> None:
@@ -883,7 +938,7 @@ class WrappedStep(Trials):
                 raise Failure
             loop(state)
 
-        self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, id, (0,))
+        self.assertRaisesRegex(RuntimeError, "step`.*before `survive`", outcome, train, id, (0,))
 
     def test_in_a_round(self) -> None:
         def train(change: Code, state: State) -> None:
@@ -901,7 +956,7 @@ class WrappedStep(Trials):
         for prepare in id, add_schedule:
             self.expect_refused("other functions", functools.partial(train, clip_in_step), prepare)
             self.expect_exact(functools.partial(train, wrap_for_a_while), prepare)
-        self.expect_exact(functools.partial(train, renew), add_schedule)
+        self.expect_refused("load_state_dict", functools.partial(train, renew), add_schedule)
 
 
 class NewFunctions(Trials):
@@ -926,56 +981,26 @@ class NewFunctions(Trials):
 
         self.expect(change, "other functions")
 
-    def test_a_method_that_only_the_first_call_sets(self) -> None:
-        def train(state: State) -> None:
-            if state.step == 0:
-                state.model[1].forward = torch.tanh
-            loop(state)
-
-        for is_replaced in False, True:
-            self.assertRaisesRegex(RuntimeError, "forward` again", outcome, train, id, (2,), is_replaced)
-
-    def test_a_step_that_only_the_first_call_wraps(self) -> None:
-        def train(state: State) -> None:
-            if state.step == 0:
-                clip_in_step(state)
-            loop(state)
-
-        for prepare, is_replaced in itertools.product((id, add_schedule), (False, True)):
-            self.assertRaisesRegex(RuntimeError, "step` again", outcome, train, prepare, (2,), is_replaced)
-
-    def test_a_new_layers_hook(self) -> None:
-        def change(divisor: int, state: State) -> None:
-            state.model[1] = nn.Linear(4, 1)
-            state.model[1].register_forward_hook(lambda *arguments, divisor=divisor: arguments[-1] / divisor)
-
-        self.expect(change, "other hooks")
-
-    def test_a_copy_may_have_the_models_hook(self) -> None:
-        def keep(state: State) -> None:
-            state.best = copy.deepcopy(state.model)
-
-        def train(state: State) -> None:
-            state.model.register_forward_hook(lambda *_: None)
-            loop(state, lambda: keep(state) or noise())
-
-        self.expect_exact(train, keep)
-
 
 def halve(*arguments: Any) -> Any:
     return arguments[-1] / 2
 
 
-class MovedHooks(Trials):
-    def test_a_new_layer_has_fewer_or_the_same(self) -> None:
+class NewModules(Trials):
+    def test_a_round_may_make_none(self) -> None:
+        def renew(state: State) -> None:
+            state.model[1] = nn.Linear(4, 1)
+
+        self.expect_refused(
+            "write `state.model.*load_state_dict", lambda state: loop(state, lambda: renew(state) or noise())
+        )
+
+    def test_the_hooks_of_one_that_the_setup_has_made_may_be_removed(self) -> None:
         def train(removes: bool, state: State) -> None:
-            handle = state.model[1].register_forward_hook(lambda *arguments: arguments[-1] + 1)
+            state.model[1] = nn.Linear(4, 1)
+            handle = state.model[1].register_forward_hook(Scale())
             for number in state.steps(STEPS):
-                if number in (0, 3):
-                    state.model[1] = nn.Linear(4, 1)
-                if number == 3:
-                    state.model[1].register_forward_hook(halve)
-                if removes:
+                if removes and number == 1:
                     handle.remove()
                 step(state, noise())
 
@@ -984,48 +1009,33 @@ class MovedHooks(Trials):
                 functools.partial(train, removes), lambda state: state.model[1].register_forward_hook(halve)
             )
 
-    def test_a_teacher_gets_and_loses_the_models(self) -> None:
-        def prepare(state: State) -> None:
-            state.teacher = copy.deepcopy(state.model)
-            state.model[0].register_forward_hook(halve)
-
+    def test_a_round_may_give_that_one_no_hook(self) -> None:
         def train(state: State) -> None:
-            handle = state.model.register_forward_hook(lambda *arguments: arguments[-1] + 1)
+            copy_model(state)
+            loop(state, lambda: state.teacher.register_forward_hook(halve) and noise())
+
+        self.expect_refused("a round of the loop has registered it", train, copy_model)
+
+    def test_a_copy_has_the_hooks_that_the_model_had_then(self) -> None:
+        def train(state: State) -> None:
+            handle = state.model.register_forward_hook(halve)
             state.model[1].register_full_backward_hook(lambda _, inputs, __: (inputs[0] * 3,))
+            copy_model(state)
             for number in state.steps(STEPS):
                 if number == 2:
                     handle.remove()
                 if number in (1, 3):
-                    state.teacher = copy.deepcopy(state.model)
+                    load_teacher(state)
                 (outputs := state.teacher(inputs := noise().requires_grad_())).sum().backward()
                 step(state, inputs.grad + outputs.detach())
 
-        self.expect_exact(train, prepare)
-
-    def test_a_copy_that_only_the_first_call_makes(self) -> None:
-        def prepare(state: State) -> None:
-            state.teacher = copy.deepcopy(state.model)
-
-        def train(state: State) -> None:
-            state.model.register_forward_hook(halve)
-            if state.step == 0:
-                prepare(state)
-            loop(state, lambda: noise() + state.teacher(noise()).detach())
-
-        self.expect_exact(train, prepare)
-
-    def test_an_unknown_one_is_refused(self) -> None:
-        def renew(state: State) -> None:
-            state.model[1] = nn.Linear(4, 1)
-            state.model[1].register_forward_hook(halve)
-
-        self.expect_refused("other hooks", lambda state: loop(state, lambda: renew(state) or noise()))
+        self.expect_exact(train, copy_model)
 
 
 class ZippedWithPlainData(Trials):
     def test_it_may_come_first(self) -> None:
         def train(rates_from: Callable[[int], Any], state: State) -> None:
-            for rate, _ in zip(rates_from(state.step), state.steps(STEPS)):
+            for rate, _ in zip(rates_from(state.saved.step), state.steps(STEPS)):
                 step(state, noise() * torch.as_tensor(rate).sum().item())
 
         rates = [0.1 * each for each in range(STEPS + 1)]
@@ -1047,7 +1057,7 @@ class ZippedWithPlainData(Trials):
                 return noise()
 
         def train(source: Code, state: State) -> None:
-            for _ in zip(itertools.count(), source(state), state.steps(STEPS)):
+            for _ in zip(itertools.count(), source(state.first), state.steps(STEPS)):
                 step(state)
 
         def prepare(state: State) -> None:
@@ -1074,7 +1084,7 @@ class ZippedWithPlainData(Trials):
                 self.numbers = itertools.count(saved["next"])
 
         def train(source: Code, state: State) -> None:
-            for _ in zip(source(state), state.steps(STEPS)):
+            for _ in zip(source(state.first), state.steps(STEPS)):
                 step(state)
 
         def prepare(state: State) -> None:
@@ -1107,9 +1117,8 @@ class Shared(Trials):
     def test_the_state_may_take_what_train_has_added(self) -> None:
         def train(state: State) -> Any:
             count, log, weight = torch.zeros(1), [], nn.Parameter(torch.zeros(1))
-            if state.step == 0:
-                state.weight = weight
-            state.restore(count=count, log=log, weight=weight)
+            state.weight = weight
+            state.first.restore(count=count, log=log, weight=weight)
             for number in state.steps(STEPS):
                 state.count, state.log = count, log
                 count += 1
@@ -1122,13 +1131,16 @@ class Shared(Trials):
 
 
 class MethodOfEachRound(Trials):
-    def test_it_is_allowed(self) -> None:
-        def train(state: State) -> None:
+    def test_it_must_be_put_back_within_the_round(self) -> None:
+        def train(puts_back: bool, state: State) -> None:
             for number in state.steps(STEPS):
                 state.model[1].forward = lambda inputs, number=number: inputs / (number + 1)
                 step(state, noise())
+                if puts_back:
+                    del state.model[1].forward
 
-        self.expect_exact(train)
+        self.expect_refused("other functions", functools.partial(train, False))
+        self.expect_exact(functools.partial(train, True))
 
 
 LAYOUTS: list[Callable[[Any], Any]] = [
@@ -1177,7 +1189,9 @@ class Layouts(Trials):
             self.expect_exact(functools.partial(train, renewal), functools.partial(prepare, is_pickled))
 
     def test_a_column_comes_back_without_its_table(self) -> None:
-        column = copy_of(np.ones((100, 1000))[:, 0], False)
+        (inventory := Inventory({}, False)).root["column"] = np.ones((100, 1000))[:, 0]
+        commit = {"state": inventory.pack(storages := StorageWriter())} | storages.buffers()
+        column = copy_of(commit, "state", False)["column"]
         self.assertFalse(column.flags.forc)
         self.assertLessEqual(column.base.nbytes, 2 * column.nbytes)
 
@@ -1208,7 +1222,7 @@ class Reopened(Trials):
                 self.open(self.place)
 
         def train(state: State) -> None:
-            state.stream.open(0)
+            state.first.stream.open(0)
             for _ in state.steps(STEPS):
                 state.stream.place += 1
                 step(state, noise() / next(state.stream.items))
@@ -1216,27 +1230,8 @@ class Reopened(Trials):
         self.expect_exact(train, lambda state: setattr(state, "stream", File()))
 
 
-class CopyWithStatefulHook(Trials):
-    def test_it_is_allowed(self) -> None:
-        class Counter:
-            def __init__(self) -> None:
-                self.calls = torch.zeros(())
-
-            def __call__(self, *_: Any) -> None:
-                self.calls += 1
-
-        def keep(state: State) -> None:
-            state.best = copy.deepcopy(state.model)
-
-        def train(state: State) -> None:
-            state.model[0].register_forward_hook(Counter())
-            loop(state, lambda: keep(state) or noise())
-
-        self.expect_exact(train, keep)
-
-
 class CopyOfHooksTensor(Trials):
-    def test_it_is_restored(self) -> None:
+    def test_it_is_restored_or_refused(self) -> None:
         class Damper:
             def __init__(self) -> None:
                 self.calls = torch.zeros(())
@@ -1248,19 +1243,22 @@ class CopyOfHooksTensor(Trials):
             state.model[0].register_forward_hook(Damper())
             state.teacher = copy.deepcopy(state.model)
 
-        def train(copies: bool, state: State) -> None:
+        def train(first: Code, renew: Code, state: State) -> None:
+            first(state)
             for number in state.steps(STEPS):
-                if copies and number == 1:
-                    state.teacher = copy.deepcopy(state.model)
+                if number == 1:
+                    renew(state)
                 step(state, noise() + state.teacher(noise()).detach())
 
-        self.expect_exact(functools.partial(train, os.environ["COPIES"] == "1"), prepare)
+        for first in id, copy_model:
+            self.expect_exact(functools.partial(train, first, load_teacher), prepare)
+        self.expect_refused("write `state.teacher.load_state_dict", functools.partial(train, id, copy_model), prepare)
 
 
 class Zipped(Trials):
     def test_the_loop_must_come_first(self) -> None:
         def train(pairs: Any, state: State) -> None:
-            for first, second in pairs(state.steps(STEPS), state.stream):
+            for first, second in pairs(state.steps(STEPS), state.first.stream):
                 step(state, noise() / (first + second))
 
         def prepare(state: State) -> None:
@@ -1279,7 +1277,7 @@ class Zipped(Trials):
 class ZippedThroughGenerators(Trials):
     def test_the_loop_must_come_first(self) -> None:
         def train(state: State) -> None:
-            batches = (each for each in state.stream)
+            batches = (each for each in state.first.stream)
             for first, second in zip((each for each in batches), state.steps(STEPS)):
                 step(state, noise() / (first + second))
 
@@ -1338,5 +1336,4 @@ class Pruning(Trials):
 
 torch.optim.SGD([torch.zeros(())], 1)  # The first optimizer imports much of torch.
 gc.freeze()  # Each of these hundreds of loops looks through all other objects.
-with sennit.join(manual=sennit.ManualLaunch(0, 1)) as job:
-    unittest.main()
+unittest.main()

@@ -32,7 +32,7 @@ def learn(outputs: torch.Tensor, wanted: Any) -> None:
 
 def normalized(state: State) -> None:
     """The model has a function with one tensor in its closure, and another as a default."""
-    print(f"begins at step {state.step} with mean {mean[0]} and scale {scale[0]}")
+    print(f"begins at step {state.saved.step} with mean {mean[0]} and scale {scale[0]}")
     for _ in state.steps(count):
         inputs = torch.randn(8, 4)
         learn(model(model.normalize(inputs)), inputs.sum(1, keepdim=True))
@@ -66,7 +66,7 @@ class Augmented:
 def limited_epochs(state: State) -> None:
     """An epoch has COUNT of the data set's five batches."""
     ddp = DistributedDataParallel(model)
-    os.write(1, f"begins at step {state.step}\n".encode())
+    os.write(1, f"begins at step {state.saved.step}\n".encode())
     for batch in state.batches(Augmented(), 4, epochs=4, shuffle=lambda _: torch.randperm(40)[: 8 * count].tolist()):
         learn(ddp(batch.data), 1)
 

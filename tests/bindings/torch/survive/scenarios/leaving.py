@@ -39,7 +39,7 @@ def train(state: sennit.torch.State) -> None:
     leave_if(case == "resumed", 0)
     dist.barrier()
     if case.startswith("resum"):
-        assert (state.step, model[4].bias.item()) == (1000, 42)
+        assert (state.saved.step, model[4].bias.item()) == (1000, 42)
     ddp = nn.parallel.DistributedDataParallel(model, find_unused_parameters=case == "kept_loss")
     for _ in state.steps(40):
         leave_if(case == "kept_loss" and state.step == 10, 1)

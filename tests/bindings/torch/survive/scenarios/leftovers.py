@@ -30,7 +30,7 @@ def end_epoch(state: State) -> None:
     if has("cleared"):
         optimizer.zero_grad()
     if has("best"):
-        state.best = copy.deepcopy(model.heads).requires_grad_(False)
+        state.best.requires_grad_(False).load_state_dict(model.heads.state_dict())
     if has("average"):
         state.averaged.update_parameters(model.heads)
     if len(optimizer.param_groups) == 1:

@@ -1,5 +1,5 @@
-"""methods.py HOW once|always [KILL]: `train` replaces a method once in each process, or in each call.
-Rank 1 is killed once, in step KILL of 12, or with `setup` before the loop.
+"""methods.py HOW once|always|before [KILL]: `train` replaces a method once in each process, or in each call, or else
+the program does so before `survive`. Rank 1 is killed once, in step KILL of 12, or with `setup` before the loop.
 
 reference    the set-up computes targets with the new `forward`
 alias        the set-up names the new `step`
@@ -19,7 +19,7 @@ import torch.distributed as dist
 
 from sennit.torch import State, survive
 
-how, is_once, kills = sys.argv[1], sys.argv[2] == "once", sys.argv[3:]
+how, is_once, kills = sys.argv[1], sys.argv[2] != "always", sys.argv[3:]
 torch.manual_seed(0)
 model: Any = torch.nn.Linear(8, 4)
 optimizer: Any = torch.optim.SGD(model.parameters(), 0.1, momentum=0.5)
@@ -74,5 +74,8 @@ def train(state: State) -> None:
             schedule.step()
 
 
+if sys.argv[2] == "before":
+    is_patched = True
+    patch()
 survive(train, State(model=model, optimizer=optimizer))
 os.write(1, f"weights {hashlib.sha256(model.weight.detach().numpy()).hexdigest()[:8]}\n".encode())

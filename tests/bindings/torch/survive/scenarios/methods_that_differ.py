@@ -1,6 +1,7 @@
 """methods_that_differ.py HOW STEP: rank 1 is killed at that step. Each rank that finishes prints its weights' digest.
 
-With "always" or "if_many", `train` wraps `step`, and the job shrinks. With "compiled" it sets no method itself."""
+With "if_many", `train` wraps `step`. With "before" the program does, and the job shrinks. "compiled" sets no method.
+"""
 
 import hashlib
 import os
@@ -36,7 +37,7 @@ def average_before_step() -> None:
 
 
 def train(state: State) -> None:
-    if how == "always" or (how == "if_many" and dist.get_world_size() > 1):
+    if how == "if_many" and dist.get_world_size() > 1:
         average_before_step()
     if is_compiled:
         state.restore(schedule=(schedule := torch.optim.lr_scheduler.StepLR(optimizer, 3, 0.7)))
@@ -59,5 +60,7 @@ def train(state: State) -> None:
             optimizer.step()
 
 
+if how == "before":
+    average_before_step()
 survive(train, State(model=model, optimizer=optimizer), wait_for_replacements=None if is_compiled else 0)
 os.write(1, f"weights {hashlib.sha256(model.weight.detach().numpy()).hexdigest()}\n".encode())

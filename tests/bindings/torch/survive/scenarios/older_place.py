@@ -1,4 +1,4 @@
-"""older_place.py FOLDER SAMPLES PLACE [drop_last] [logs] [told] [updates] [grows]: trains until epoch 3.
+"""older_place.py FOLDER SAMPLES PLACE [drop_last] [logs] [told] [updates] [grows] [unsaid]: trains until epoch 3.
 
 The folder is `fresh`, or among the samples in format-1-torch-epochs. Two ranks wrote those, with 256 samples in batches
 of 32. The weights must be those of a plain loop that goes on from that place in the folder's epoch.
@@ -59,15 +59,14 @@ def train_plainly(ranks: int) -> None:
 
 def train(state: State) -> None:
     ddp = torch.nn.parallel.DistributedDataParallel(model)
-    for batch in state.batches(range(samples), 32, epochs=3, drop_last="drop_last" in words):
+    end = None if "unsaid" in words else tuple if "updates" in words else schedule.step
+    for batch in state.batches(range(samples), 32, epochs=3, drop_last="drop_last" in words, end_older_epoch=end):
         mse_loss(ddp(inputs[batch.data]), labels[batch.data]).backward()
         if "updates" in words:
             if batch.ends_epoch:
                 optimizer.step()
                 optimizer.zero_grad()
                 schedule.step()
-            if "logs" in words and batch.ends_epoch:
-                print("an epoch has ended")
             continue
         optimizer.step()
         optimizer.zero_grad()
@@ -85,4 +84,4 @@ def train(state: State) -> None:
 optimizer, schedule = learners_of(model)
 told = {"sample": 64} if "told" in words else {}
 first = State(model=model, optimizer=optimizer, schedule=schedule, **told)
-survive(train, first, folder=folder, wait_for_replacements=0, grow_to=4 if "grows" in words else None)
+survive(train, first, folder=folder, wait_for_replacements=0, grow_to=4 if "grows" in words else None, per_rank=[])

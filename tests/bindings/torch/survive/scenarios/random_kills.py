@@ -60,7 +60,7 @@ def is_finished(state: sennit.torch.State) -> bool:
 
 def train(state: sennit.torch.State) -> str:
     global returned_commits, is_ready
-    first_step = state.step
+    first_step = state.saved.step
     assert first_step >= returned_commits - (not waits), "a commit was lost"
     if is_sharded:
         state.restore(**(made := make_trained()))

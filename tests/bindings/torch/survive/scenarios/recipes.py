@@ -282,11 +282,11 @@ add("thawing", thawing, find_unused_parameters=True)
 
 
 def train(state: State) -> None:
-    owns = {name: getattr(state, name) for name in rounds}
+    owns = {name: getattr(state.first, name) for name in rounds}
     wrapped = {name: nn.parallel.DistributedDataParallel(own.model, **rounds[name][1]) for name, own in owns.items()}
-    before_loop.model = copy.deepcopy(state.anchored.model).requires_grad_(False)
-    before_loop.rate = state.anchored.optimizer.param_groups[0]["lr"]
-    os.write(1, f"begins at step {state.step}\n".encode())
+    before_loop.model = copy.deepcopy(state.first.anchored.model).requires_grad_(False)
+    before_loop.rate = state.first.anchored.optimizer.param_groups[0]["lr"]
+    os.write(1, f"begins at step {state.saved.step}\n".encode())
     for step in state.steps(last_step):
         for name, (run, _) in rounds.items():
             is_victim = name == "recomputing" and step in deadly_steps and dist.get_rank() == step % 3

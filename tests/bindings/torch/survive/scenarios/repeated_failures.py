@@ -27,9 +27,9 @@ class Reader:
 
 def train(state: State) -> None:
     ddp = torch.nn.parallel.DistributedDataParallel(model)
-    reader = Reader() if is_restored else state.reader
+    reader = Reader() if is_restored else state.first.reader
     if is_restored:
-        state.restore(reader=reader)
+        state.first.restore(reader=reader)
     for step in state.steps(17):
         assert reader.position == step
         reader.position += 1

@@ -226,11 +226,12 @@ def drawing_first(state: State, ddp: nn.Module) -> None:
 
 
 def never_committing(state: State, ddp: nn.Module) -> None:
+    if has("assigning"):
+        for state.step in range(6):
+            finish(state, forward(ddp, state.step))
     while state.step < 6:
         finish(state, forward(ddp, state.step))
         state.step += 1
-        if has("commit"):
-            state.commit()
 
 
 def restoring_late(state: State, _: nn.Module) -> None:
@@ -243,7 +244,7 @@ def train(state: State) -> object:
         sys.settrace(lambda *_: None)
     if has("two_phases"):
         return two_phases(state)
-    trial.meet_failure(has("lost_at_the_start") and state.step == 4)
+    trial.meet_failure(has("lost_at_the_start") and state.saved.step == 4)
     ddp = DistributedDataParallel(model)
     if has("trial_forward"):
         model(torch.zeros(1, 8))

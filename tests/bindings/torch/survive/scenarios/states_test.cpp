@@ -100,9 +100,7 @@ const Scenarios kTable{
       weights >found
       must diff expected found
     )sh"},
-    {.name = "added_rank_repeats_counts",
-     .open = "An added rank has rank 0's counts, so their sum is too large",
-     .script = R"sh(
+    {.name = "added_rank_repeats_counts", .script = R"sh(
       trial() { FIRST_SPARE=$1 control logged job 100 -n 3 --start-with $1 -- $python $here/counting.py; control has 3 '^counted'; has 3 '^counted 0 too many'; }
       control trial 3
       trial 2
@@ -159,7 +157,7 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-function old
       resume old
     )sh"},
-    older_epochs("old_epoch_folder_does_not_resume", {"finished 5", "last-batch 9", "between 4"}),
+    older_epochs("old_epoch_folder_does_not_resume", {"finished 4", "last-batch 8", "between 4"}),
     older_epochs("old_folder_repeats_batches", {"uncounted 6"}),
     older_place("old_folder_trains_on_dropped_batch",
                 {"12 2 finished 270 256 drop_last", "12 2 finished 257 256 drop_last"}),
@@ -168,14 +166,14 @@ const Scenarios kTable{
     older_place("old_folder_refuses_ordinary_epoch_loops",
                 {"12 2 finished 256 256 logs", "4 2 stepless 256 0", "11 2 between 256 64 told",
                  "12 2 amid 256 128 told", "13 2 finished 257 255"}),
-    // Only a second test of `ends_epoch` shows that the scheduler's step belongs to the batch, and so has been made.
+    // Only the program knows that the scheduler's step belongs to the batch, and so has been made.
     {.name = "old_folder_steps_scheduler_twice", .script = R"sh(
       cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/finished .
       train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --grace 1 -- $python $here/older_place.py $1 256 $2 updates "${@:3}"; }
       control train fresh 0
-      ! train finished 256 || fail "it has guessed"
-      has + 'RuntimeError: .*once more after the optimizer'
-      must train finished 256 logs
+      ! train finished 256 unsaid || fail "it has guessed"
+      has + 'RuntimeError: .*end_older_epoch='
+      must train finished 256
       has 1 "ends at step 12 and the rate 0.025"
     )sh"},
     // A job of one rank looks at the model while one of two waits in step 5, and again when that has ended.
@@ -253,13 +251,14 @@ const Scenarios kTable{
     {.name = "old_folder_revives_deleted_state",
      .seconds = 10,
      .cores = 2,
-     .open = "An older commit does not tell a deleted attribute from one that the later job has added",
      .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded.py $1 $2 deleted; }
       resume() { train $1 3; control has 2 '^attributes'; has 0 '^attributes.*average'; }
       train own 1
       control resume own
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid older
+      ! UNSAID=1 OMP_NUM_THREADS=1 logged job 100 -n 2 -- $python $here/upgraded.py older 3 deleted || fail "it has guessed"
+      has + 'RuntimeError: .*added=\["average"\].*deleted=\["average"\]'
       resume older
     )sh"},
     // The sample was trained with AVX2. Without that, torch gives a fresh run other last bits.
@@ -282,7 +281,6 @@ const Scenarios kTable{
     {.name = "old_folder_detaches_what_train_sets",
      .seconds = 15,
      .cores = 2,
-     .open = "An older commit does not name what `train` has added, so the loop makes that anew",
      .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded_parts.py mask "$@"; }
       resume() { train $1 16; control has 2 '^weights'; has 2 'with 16 losses'; grep '^weights' $log >$1.weights; }
@@ -291,6 +289,18 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/mask older
       resume older
       must diff own.weights older.weights
+    )sh"},
+    // Commit 9eaccee6 wrote the sample, up to step 7.
+    {.name = "a_folder_whose_rounds_replaced_a_model_opens_whole", .seconds = 15, .cores = 2, .script = R"sh(
+      cp -r $project/tests/job/checkpoint/samples/format-1-torch-5-replaced older
+      train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --restart $(($# - 3)) -- $python $here/upgraded_parts.py "$@"; }
+      control train both_hooked fresh 16
+      grep '^weights' $log >expected
+      ! train hooked older 16 || fail "a hook was dropped"
+      has + 'had replaced .state.best., and the new one had the hooks'
+      must train both_hooked older 16 8
+      has 2 '^weights'
+      must diff expected <(grep '^weights' $log)
     )sh"},
     {.name = "survive_scales_rate_in_each_job",
      .versions = {kDebian, kLatestTorch},
@@ -357,7 +367,8 @@ const Scenarios kTable{
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
         must await 100 2 '^rank .* worker'
         kill -$1 $! $(grep '^rank .* worker' $log | cut -d ' ' -f $2)
-        must wait $!
+        wait $!
+        is $? 75
       }
       control trial $1 2
       : >$log
@@ -369,7 +380,8 @@ const Scenarios kTable{
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/own_loader.py >$log 2>&1 &
         control await 100 2 '^rank .* worker'
         kill -$1 $(grep '^rank .* worker' $log | cut -d ' ' -f $2) $!
-        must wait $!
+        wait $!
+        is $? 75
       }
       control each trial "TERM 2" "USR1 2,4"
       trial TERM 2,4

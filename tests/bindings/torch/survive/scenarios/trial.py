@@ -79,7 +79,7 @@ def run(train: Callable[[State], object], options: dict[str, Any] | None = None,
     """Every rank prints a digest of its models, with what `train` has returned."""
 
     def checked(state: State) -> object:
-        assert state.step >= State.committed_step, "a commit was lost"
+        assert state.saved.step >= State.committed_step, "a commit was lost"
         return train(state)
 
     result = sennit.torch.survive(checked, state := State(**attributes), **(options or {}))

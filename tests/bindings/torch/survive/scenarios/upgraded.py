@@ -1,6 +1,7 @@
 """upgraded.py FOLDER EPOCHS [average|layer|deleted [STEP]]: the guide's loop over epochs, with more in its state.
 
-Rank 0 is killed at that step. Commit c69290e7 wrote the samples in format-1-torch-epochs, by the loop of its own guide.
+Rank 0 is killed at that step. With the variable UNSAID, it does not say why an older commit lacks the average.
+Commit c69290e7 wrote the samples in format-1-torch-epochs, by the loop of its own guide.
 """
 
 import copy
@@ -23,7 +24,7 @@ schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)
 
 def train(state: State) -> None:
     ddp = nn.parallel.DistributedDataParallel(model)
-    for batch in state.batches(dataset, 32, epochs=int(epochs)):
+    for batch in state.batches(dataset, 32, epochs=int(epochs), end_older_epoch=schedule.step):
         os.write(1, b"round\n")
         inputs, labels = batch.data
         nn.functional.mse_loss(ddp(inputs), labels).backward()
@@ -42,6 +43,7 @@ def train(state: State) -> None:
 state = State(model=model, optimizer=optimizer, schedule=schedule)
 if words:
     (model if "layer" in words else state).average = average
-survive(train, state, folder=folder)
+told = {"added" if "average" in words else "deleted": ["average"]} if "average" in vars(state) else {}
+survive(train, state, folder=folder, **{} if "UNSAID" in os.environ else told)
 os.write(1, f"weights {model.weight.tolist()} {average.weight.tolist()}\n".encode())
 os.write(1, f"attributes {sorted(vars(state))}\n".encode())

@@ -1,7 +1,10 @@
-"""upgraded_parts.py best|mask FOLDER STEPS [KILL]: a loop that c69290e7 can run too. Rank 1 is killed in step KILL.
+"""upgraded_parts.py best|mask|hooked|both_hooked FOLDER STEPS [KILL]: goes on from a sample.
+Rank 1 is killed in step KILL.
 
-best  a round replaces the state's copy of the model
+best  a round renews the state's copy of the model. The programs that wrote the samples replaced it by a `deepcopy`
 mask  `train` adds a buffer and a log to the state, and keeps both in variables
+
+With `hooked`, `train` gives the model a hook, which the sample's copies had too. `both_hooked` gives it to the copy.
 """
 
 import copy
@@ -9,7 +12,6 @@ import hashlib
 import os
 import signal
 import sys
-from collections.abc import Iterator
 
 import torch
 
@@ -21,21 +23,17 @@ model = torch.nn.Sequential(layer := torch.nn.Linear(8, 4))
 optimizer = torch.optim.SGD(model.parameters(), 0.1)
 
 
-def older_steps(state: State) -> Iterator[int]:
-    while state.step < count:
-        yield state.step
-        state.step += 1
-        state.commit()
-
-
 def train(state: State) -> None:
     if case == "mask" and not hasattr(layer, "mask"):
         layer.register_buffer("mask", torch.ones(4, 8))
-    if not hasattr(state, "log"):
+    if not hasattr(state.first, "log"):
         state.log = {"losses": []}
     mask, losses = getattr(layer, "mask", None), state.log["losses"]
+    for each in {"hooked": [model], "both_hooked": [model, state.best]}.get(case, ()):
+        each.register_forward_hook(lambda *_: None)
+    kept = state.best[0].weight
     ddp = torch.nn.parallel.DistributedDataParallel(model)
-    for step in state.steps(count) if hasattr(state, "steps") else older_steps(state):
+    for step in state.steps(count):
         if kills == [str(step)] and os.environ["RANK"] == "1" and os.environ["SENNIT_JOB_RESTARTS"] == "0":
             os.kill(os.getpid(), signal.SIGKILL)
         inputs = torch.randn(7, 8)
@@ -47,7 +45,8 @@ def train(state: State) -> None:
             layer.weight.data.mul_(layer.mask)
             losses.append(loss.item())
         elif step % 3 == 0:
-            state.best = copy.deepcopy(model)
+            state.best.load_state_dict(model.state_dict())
+    assert kept is state.best[0].weight
 
 
 survive(train, state := State(model=model, optimizer=optimizer, best=copy.deepcopy(model)), folder=folder)

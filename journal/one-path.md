@@ -1,0 +1,28 @@
+# One path for every call of `train`
+
+**The problem.** At 9eaccee6 a later call of `train` found [a mixture](before-the-loop.md): the first models, and the commit's other values. The commit was loaded before `train` and again as its loop began, and a first call loaded nothing. Ten of the known wrong answers were in `survive`. Most showed only after a failure, in programs whose first run was right, and each fix had added a rule for telling two programs apart.
+
+| option | what it ends | what it costs |
+|---|---|---|
+| Go on case by case | One entry at a time | The list had grown that way |
+| **One path in the present process** | 9 of the 10 entries, with `per_rank` | Some programs need a changed line |
+| A fresh process for each survivor | The same, and four refusals of methods become exact | Time in each recovery, and programs that cannot execute themselves again |
+
+The figures for the third are from an independent study of 9eaccee6, made by a model, with two ranks on a busy machine and 25 MB of weights. From a kill to the end of the next step, PyTorch 2.13 took 4.2 to 5.3 s with a replacement, 1.5 s with a spare and 1.2 to 1.3 s when shrinking. With a fresh process it took 4.9 to 5.6 s, 4.1 to 4.3 s and 3.9 to 4.8 s, of which importing torch was 2.6 to 2.9 s. PyTorch 1.13 went from 2.8, 1.2 and 1.3 s to 2.9, 2.4 and 2.4 s. A fork from a snapshot took 0.02 s, but hung under 1.13 once the parent had computed on two threads. A variable outside `State` gave the same wrong weights either way.
+
+**The choice** is the second. Every call loads the whole first state, runs the set-up, and loads the last commit as its loop begins. A first call loads what its set-up has left. The rest follows from that:
+
+- Before the loop, `state.step` would be 0 in every call, and `islice(stream, state.step, None)` wrong with no error. So a read there must say `state.first` or `state.saved`. A subclass watches the state only until the loop begins, since a permanent `__getattribute__` would slow each round.
+- A round may not replace a model or an optimizer, and `train` may leave no method on one.
+- An older commit that does not name an object is loaded, packed again with the names that the set-up's objects have in those places, and loaded once more. No new format was needed.
+- After an older commit at an epoch's end, a made-up round used to find the code that ends the epoch. With `state.seen += 1` after that code, four rounds counted five. The program now passes that code as `end_older_epoch`.
+
+**Wrong guesses.**
+
+- The study expected about 450 of 4,300 lines to go, with adoption, `Sharing` and the first draws. Those three stay. Stored commits name objects by adoption's paths, a parameter that a round makes may still be in both inventories, and an added rank's generators are in no first state. The refusals, `state.saved` and the conversion cost nearly as many lines as went, so the count fell only from 4,297 to 4,287.
+- Pointing from a replaced optimizer to `load_state_dict` seemed enough. But that call makes new groups too, so a variable that followed the new group was detached as before. Commits now refuse a variable from before the loop that has followed a replaced part.
+- A copy that the set-up makes has the same fault as a round's: nobody registers its hooks, so their variables were not committed. The loop now looks at the hooks of all that the set-up has made.
+
+**What is left.** A read through the program's own name for a part of the state, such as a global dictionary, cannot be watched. Before the loop it gave the commit's value, and now gives the first, with no error. Refusing every such name would end `log = []; State(log=log)`, and finding the read in the source [has failed before](checking-survive.md). A set-up that draws only `if state.saved.step == 0` still shifts its later draws. Both are [variables outside `State`](bugs/survive_misses_state_outside.md).
+
+`survive` is frozen from here on. Take the fresh process only if survivors are again found to differ from replacements.
