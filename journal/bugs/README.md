@@ -22,7 +22,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [signal_breaks_first_future](signal_breaks_first_future.md) | fixed | A signal's handler that raised as a group's thread started gave another exception, or left its futures hanging |
 | [old_folder_on_other_size_loses_place](old_folder_on_other_size_loses_place.md) | fixed | An earlier folder lost its place in a job of another size |
 | [old_folder_refuses_ordinary_epoch_loops](old_folder_refuses_ordinary_epoch_loops.md) | fixed | Earlier folders of ordinary loops were refused |
-| [old_folder_revives_deleted_state](old_folder_revives_deleted_state.md) | open | An attribute that an earlier release's loop had deleted comes back |
+| [old_folder_revives_deleted_state](old_folder_revives_deleted_state.md) | fixed | An attribute that an earlier release's loop had deleted comes back |
 | [old_folder_steps_scheduler_twice](old_folder_steps_scheduler_twice.md) | fixed | An earlier folder at an epoch's end repeated its last update |
 | [old_folder_trains_on_dropped_batch](old_folder_trains_on_dropped_batch.md) | fixed | An earlier folder was trained on its dropped samples |
 | [restarted_shuts_out_ports_next_holder](restarted_shuts_out_ports_next_holder.md) | open | `restarted` shuts out a client that has taken an unmet peer's port |
@@ -30,7 +30,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [fortran_link_needs_default_underscores](fortran_link_needs_default_underscores.md) | fixed | A Fortran program that was built with `-fno-underscoring` did not link |
 | [survive_cannot_restore_thin_shard](survive_cannot_restore_thin_shard.md) | fixed | A tensor-parallel layer with one output could not be restored |
 | [survive_commits_amid_async_collective](survive_commits_amid_async_collective.md) | fixed | A commit saved a tensor that a collective was still writing |
-| [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | open | After a failure, a variable named a part that had left the state |
+| [survive_detaches_renamed_parts](survive_detaches_renamed_parts.md) | fixed | After a failure, a variable named a part that had left the state |
 | [survive_keeps_old_functions](survive_keeps_old_functions.md) | fixed | A failure undid the functions that a loop had set |
 | [survive_uses_old_wrapper](survive_uses_old_wrapper.md) | fixed | A wrapper from before a failure crashed the survivors, or let them train apart |
 | [survive_loses_layout_of_arrays](survive_loses_layout_of_arrays.md) | fixed | A failure gave arrays another layout, and split read-only views from their arrays |
@@ -39,24 +39,24 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [survive_shifts_variables_of_hooks](survive_shifts_variables_of_hooks.md) | fixed | Removing a hook gave its namesake's variables to the wrong hook |
 | [survive_wraps_forward_twice](survive_wraps_forward_twice.md) | fixed | A `forward` that `train` wraps was wrapped again at each failure |
 | [survive_splits_restored_optimizer_from_model](survive_splits_restored_optimizer_from_model.md) | fixed | After a failure, an optimizer from `state.restore` no longer trained a new head |
-| [survive_detaches_holders_tensors](survive_detaches_holders_tensors.md) | open | After a failure, tensors that `train` had taken from an object no longer belonged to it |
-| [survive_setup_draws_other_numbers](survive_setup_draws_other_numbers.md) | open | Set-up that only the first call makes shifts the later draws of `train` |
-| [survive_refuses_method_of_each_round](survive_refuses_method_of_each_round.md) | open | A method that each round sets before its use is refused |
+| [survive_detaches_holders_tensors](survive_detaches_holders_tensors.md) | fixed | After a failure, tensors that `train` had taken from an object no longer belonged to it |
+| [survive_setup_draws_other_numbers](survive_setup_draws_other_numbers.md) | fixed | Set-up that only the first call makes shifts the later draws of `train` |
+| [survive_refuses_method_of_each_round](survive_refuses_method_of_each_round.md) | fixed | A method that each round sets before its use is refused |
 | [python_forgotten_poll_blocks_threads](python_forgotten_poll_blocks_threads.md) | open | A receive that was polled once holds up other threads' receives |
-| [survive_detaches_list_added_before_loop](survive_detaches_list_added_before_loop.md) | open | A list that `train` appends to the state before its loop is detached after a failure |
+| [survive_detaches_list_added_before_loop](survive_detaches_list_added_before_loop.md) | fixed | A list that `train` appends to the state before its loop is detached after a failure |
 | [survive_skips_load_of_reopened_stream](survive_skips_load_of_reopened_stream.md) | fixed | A stream that `train` opens before its loop began again after a failure |
 | [survive_drops_optimizers_patched_step](survive_drops_optimizers_patched_step.md) | fixed | Survivors lost an optimizer's `step` that `train` wraps only once |
-| [survive_refuses_copy_with_stateful_hook](survive_refuses_copy_with_stateful_hook.md) | open | A copy of a model is refused if one of its hooks holds a tensor |
-| [survive_resets_tensor_of_copied_hook](survive_resets_tensor_of_copied_hook.md) | open | After a failure, the hook of a model's copy has the first copy's tensor |
+| [survive_refuses_copy_with_stateful_hook](survive_refuses_copy_with_stateful_hook.md) | fixed | A copy of a model is refused if one of its hooks holds a tensor |
+| [survive_resets_tensor_of_copied_hook](survive_resets_tensor_of_copied_hook.md) | fixed | After a failure, the hook of a model's copy has the first copy's tensor |
 | [survive_refuses_zip_with_plain_data](survive_refuses_zip_with_plain_data.md) | fixed | An array or a count was refused before the loop in a `zip` |
 | [upgraded_folder_is_refused_after_new_layer](upgraded_folder_is_refused_after_new_layer.md) | fixed | After an upgrade, a folder with a replaced layer was refused |
-| [old_folder_detaches_what_train_sets](old_folder_detaches_what_train_sets.md) | open | After an upgrade, what `train` had added to the state was detached from its variables |
+| [old_folder_detaches_what_train_sets](old_folder_detaches_what_train_sets.md) | fixed | After an upgrade, what `train` had added to the state was detached from its variables |
 | [survive_drops_wrapped_step_under_scheduler](survive_drops_wrapped_step_under_scheduler.md) | fixed | Survivors lost an optimizer's wrapped `step` if it had a scheduler |
 | [survive_gives_method_back_too_late](survive_gives_method_back_too_late.md) | fixed | A method that `train` sets once was missing until the loop began |
 | [survive_new_scheduler_hides_wrapped_step](survive_new_scheduler_hides_wrapped_step.md) | fixed | A scheduler that `train` makes hid the wrapped `step` under it |
 | [survive_refuses_method_of_setup](survive_refuses_method_of_setup.md) | fixed | A method that the set-up had only borrowed ended the survivors |
-| [survive_refuses_method_after_shrink](survive_refuses_method_after_shrink.md) | open | A method that depends on the number of ranks ends a job that shrinks |
-| [survive_refuses_compiled_lbfgs_scheduler](survive_refuses_compiled_lbfgs_scheduler.md) | open | A scheduler for LBFGS and `torch.compile` end the survivors |
+| [survive_refuses_method_after_shrink](survive_refuses_method_after_shrink.md) | fixed | A method that depends on the number of ranks ends a job that shrinks |
+| [survive_refuses_compiled_lbfgs_scheduler](survive_refuses_compiled_lbfgs_scheduler.md) | fixed | A scheduler for LBFGS and `torch.compile` end the survivors |
 | [mpich_rewrites_programs_arguments](mpich_rewrites_programs_arguments.md) | fixed | `sennit mpirun` changed a program's own `-envlist` |
 | [tcp_fails_without_fault_at_long_round_trip](tcp_fails_without_fault_at_long_round_trip.md) | fixed | Over `tcp`, busy pairs failed with no fault at a round trip of 1.5 s |
 | [leaver_forgets_spares_after_leader_dies](leaver_forgets_spares_after_leader_dies.md) | fixed | A leaver passed nothing to paused spares if the leader died |
@@ -69,8 +69,8 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
 | [refresh_blames_another_rank](refresh_blames_another_rank.md) | fixed | `refresh` fails an operation in the name of another rank |
 | [random_kills_hung_once](random_kills_hung_once.md) | open | A training job once did not recover from a kill |
-| [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | open | A method that `train` sets only once ends the survivors of a failure |
-| [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | open | Survivors lose one of two wrappers of a method |
+| [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | fixed | A method that `train` sets only once ends the survivors of a failure |
+| [survive_drops_one_of_two_wrappers](survive_drops_one_of_two_wrappers.md) | fixed | Survivors lose one of two wrappers of a method |
 | [survive_misses_step_that_round_wraps](survive_misses_step_that_round_wraps.md) | fixed | An optimizer's `step` that a round wraps was neither restored nor refused |
 | [torch_scenarios_time_imports](torch_scenarios_time_imports.md) | fixed | Limits of PyTorch's scenarios measured the imports of torch |
 | [survive_refuses_iterative_pruning](survive_refuses_iterative_pruning.md) | fixed | Iterative pruning was refused |
@@ -100,7 +100,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [second_thread_takes_no_detour](second_thread_takes_no_detour.md) | fixed | Of two threads in `refresh`, only one took a detour |
 | [mpi_finalize_outlasts_silent_rank](mpi_finalize_outlasts_silent_rank.md) | open | `MPI_Finalize` waits for a rank that has stopped |
 | [adapters_count_as_machines](adapters_count_as_machines.md) | fixed | Ranks on different adapters counted as different machines |
-| [added_rank_repeats_counts](added_rank_repeats_counts.md) | open | An added rank repeats rank 0's counts |
+| [added_rank_repeats_counts](added_rank_repeats_counts.md) | fixed | An added rank repeats rank 0's counts |
 | [backup_copied_back_is_deleted](backup_copied_back_is_deleted.md) | fixed | A backup beside a later job's lower version was deleted |
 | [being_behind_hides_cut](being_behind_hides_cut.md) | partly fixed | A process that was always behind kept a cut from being reported |
 | [call_after_disagreement_succeeds](call_after_disagreement_succeeds.md) | fixed | A collective that overtook a disagreement succeeded with another call's data |
@@ -505,7 +505,7 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 | [survive_misses_hidden_state](survive_misses_hidden_state.md) | fixed |
 | [python_close_drops_landing_message](python_close_drops_landing_message.md) | fixed |
 | [survive_misses_plain_changes](survive_misses_plain_changes.md) | fixed |
-| [survive_misses_state_outside](survive_misses_state_outside.md) | **open** |
+| [survive_misses_state_outside](survive_misses_state_outside.md) | a limit |
 | [counter_with_base_repeats_recovery](counter_with_base_repeats_recovery.md) | fixed |
 | [crowded_detour_gives_up_live_peers](crowded_detour_gives_up_live_peers.md) | **open** |
 | [dead_peers_starve_on_busy_core](dead_peers_starve_on_busy_core.md) | **open** |

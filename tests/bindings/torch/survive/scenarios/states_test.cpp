@@ -248,10 +248,7 @@ const Scenarios kTable{
       has + 'had no .state.model._modules.average|Linear cannot be committed'
     )sh"},
     // The sample is just what a loop leaves that has deleted the attribute in its first step.
-    {.name = "old_folder_revives_deleted_state",
-     .seconds = 10,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "old_folder_revives_deleted_state", .seconds = 10, .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded.py $1 $2 deleted; }
       resume() { train $1 3; control has 2 '^attributes'; has 0 '^attributes.*average'; }
       train own 1
@@ -278,10 +275,7 @@ const Scenarios kTable{
       must diff fresh.weights later.weights
       must diff fresh.weights killed.weights
     )sh"},
-    {.name = "old_folder_detaches_what_train_sets",
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "old_folder_detaches_what_train_sets", .seconds = 15, .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded_parts.py mask "$@"; }
       resume() { train $1 16; control has 2 '^weights'; has 2 'with 16 losses'; grep '^weights' $log >$1.weights; }
       train own 7
