@@ -42,6 +42,11 @@ class Opaque(Wrapped):
         super().__init__(type("Client", (), {name: getattr(inner, name) for name in ("set", "get", "add")}))
 
 
+def allow_unread_prefixes() -> None:
+    """The ranks then rely on their other checks, as they do for the prefixes that torch makes."""
+    sennit.torch._same_store._is_made_by_torch = lambda: True
+
+
 def sh(command: str) -> None:
     subprocess.run(command, shell=True, check=True, cwd=TMP)
 

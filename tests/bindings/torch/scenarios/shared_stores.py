@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 import torch.distributed as dist
-from forked import STRANGER, TMP, become_stranger, expect, file, finish, fork, mount, sh, tcp
+from forked import STRANGER, TMP, allow_unread_prefixes, become_stranger, expect, file, finish, fork, mount, sh, tcp
 
 import sennit
 
@@ -69,6 +69,7 @@ def slowly(store: dist.Store) -> dist.Store:
     return store
 
 
+allow_unread_prefixes()
 is_refused(
     "prefixes, at the user's own server",
     lambda rank: prefixed(rank, tcp("10.201.0.1", 29502, rank == 0)),

@@ -131,7 +131,7 @@ static const Scenarios kTable{
     )sh"},
 
     // The jobs share a store under different prefixes, or keep their stores in folders that the stranger controls.
-    {.name = "torch_shared_stores_mix", .versions = {kDebian, kLatestTorch}, .seconds = 15, .script = R"sh(
+    {.name = "torch_shared_stores_mix", .seconds = 15, .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       "$python" "$here/shared_stores.py"

@@ -23,6 +23,7 @@ theirs = dist.PrefixStore("default_pg", dist.TCPStore("127.0.0.1", 29500, 2, Fal
 own = dist.HashStore()
 require = sennit.torch._joining.require_same_store  # It leaves its mark in the victim's store.
 sennit.torch._joining.require_same_store = lambda job, _, limit: require(job, dist.PrefixStore("0", theirs), limit)
+sennit.torch._same_store._is_made_by_torch = lambda: True  # As that store is, for the victim.
 
 
 def invite() -> None:

@@ -7,7 +7,7 @@ import threading
 import time
 
 import torch.distributed as dist
-from forked import become_stranger, expect, finish, tcp
+from forked import allow_unread_prefixes, become_stranger, expect, finish, tcp
 
 
 def pass_on(source: socket.socket, target: socket.socket, prefix: bytes) -> None:
@@ -45,6 +45,7 @@ def serve() -> None:
     forward(socket.create_server(("", 29501)), server.port, b"")
 
 
+allow_unread_prefixes()
 expect(
     "refused", "the stranger has the port for IPv6, and job B for IPv4", [0, 0], behind_stranger, beside=(0, take_ipv6)
 )
