@@ -79,7 +79,7 @@ std::future<TransferResult> DiskLoans::greet(const Address& monitor, std::size_t
 Message DiskLoans::greeting(std::size_t most_bytes) const {
   Message message(sizeof(Greeting));
   const bool has_all = folders_.append_to(message, most_bytes);
-  store(message.data(), Greeting{notice() != Notice::none, leaving_since_, has_all});
+  store(message.data(), Greeting{static_cast<std::uint64_t>(notice()), leaving_since_, has_all});
   return message;
 }
 

@@ -28,7 +28,7 @@ class DiskLoans {
   enum class Topic : std::uint32_t { disk, spares, enlisting, greeting, bequest, heirs_disk };
   /// A greeting and its answer each begin with this. The sender's `JobFolders` follow.
   struct Greeting {
-    std::uint64_t has_notice = 0;
+    std::uint64_t notice = 0;           ///< A `Notice`.
     Time leaving_since = kNever;        ///< When it last began to see to its disk, by its machine's clock.
     std::uint64_t has_all_folders = 1;  ///< Whether all of the greeter's have fitted into its question.
   };

@@ -2,6 +2,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
+#include "job/recovery/notice.hpp"
 
 namespace sennit::recovery {
 
@@ -23,11 +24,14 @@ int Heirs::most_copies() const {
 
 void Heirs::call() {
   const Time due = now() + monitor_.ask(&Membership::patience);
-  for (bool is_first = true;; is_first = false) {
+  for (bool has_listed = false;;) {
     const auto view = monitor_.ask(&Membership::view);
     calls_.remove_if([&](Call& call) { return take_answer(call, *view); });
-    list_spares(*view, is_first);
-    greet_new(*view);
+    if (is_relieved_) return;
+    if (!greet_neighbour(*view)) {
+      list_spares(*view, !std::exchange(has_listed, true));
+      if (!greet_neighbour(*view)) greet_others(*view);
+    }
     const Time fresh = now() - monitor_.ask(&Membership::patience);
     const auto is_fresh = [&](const Call& call) { return call.made > fresh; };
     const bool has_enough = std::cmp_greater(staying().size(), most_copies());
@@ -69,26 +73,46 @@ void Heirs::list_spares(const View& view, bool asks_again) {
   }
 }
 
+void Heirs::for_each_process(const View& view, const std::function<void(const Member&, bool is_member)>& use) const {
+  for (const Member& each : view.members) {
+    if (each.slot != leaver_.self.slot) use(each, true);
+  }
+  for (const Member& each : spares_) {
+    if (each.slot != leaver_.self.slot && view.find(each.slot) == nullptr && std::ranges::count(view.former, each) == 0)
+      use(each, false);
+  }
+}
+
+// They are asked in turn, and before any other machine, since all but one of a machine's processes are soon relieved.
+bool Heirs::greet_neighbour(const View& view) {
+  const Time fresh = now() - monitor_.ask(&Membership::patience);
+  bool is_asking =
+      std::ranges::any_of(calls_, [&](const Call& call) { return is_neighbour(call.process) && call.made > fresh; });
+  for_each_process(view, [&](const Member& each, bool is_member) {
+    if (is_asking || !is_neighbour(each) || !greeted_.insert(each).second) return;
+    greet(calls_.emplace_back(Call{each, is_member}));
+    is_asking = true;
+  });
+  return is_asking;
+}
+
 // One member speaks for its machine. Nothing tells of a spare that is gone, so all are greeted where no member stays.
-void Heirs::greet_new(const View& view) {
-  std::set<Address> taken;
+void Heirs::greet_others(const View& view) {
+  std::set<Address> taken = leaving_machines_;
   for (const auto& [machine, heir] : by_machine_) {
     if (!heir->is_gone) taken.insert(machine);
   }
   for (const Call& call : calls_) {
     if (call.is_member) taken.insert(machine_of(call.process.monitor, call.process.machine));
   }
-  const auto consider = [&](const Member& each, bool is_member) {
+  for_each_process(view, [&](const Member& each, bool is_member) {
     const Address machine = machine_of(each.monitor, each.machine);
-    if (each.slot == leaver_.self.slot || (taken.contains(machine) && !is_neighbour(each))) return;
-    if (!greeted_.insert(each).second) return;
+    if (is_neighbour(each)) return;
+    if (leaver_.leavers.contains(each.slot)) return void(has_met_leaver_ = true);
+    if (taken.contains(machine) || !greeted_.insert(each).second) return;
     greet(calls_.emplace_back(Call{each, is_member}));
     if (is_member) taken.insert(machine);
-  };
-  for (const Member& each : view.members) consider(each, true);
-  for (const Member& each : spares_) {
-    if (view.find(each.slot) == nullptr && std::ranges::count(view.former, each) == 0) consider(each, false);
-  }
+  });
 }
 
 void Heirs::greet_member_again() {
@@ -115,8 +139,9 @@ bool Heirs::take_answer(Call& call, const View& view) {
   if (is_neighbour(process)) {
     is_relieved_ |= answer.has_all_folders != 0 &&
                     std::pair(answer.leaving_since, process.slot) > std::pair(leaver_.since, leaver_.self.slot);
-  } else if (answer.has_notice != 0 || leaver_.leavers.contains(process.slot)) {
+  } else if (answer.notice != static_cast<std::uint64_t>(Notice::none)) {
     has_met_leaver_ = true;
+    if (answer.notice == static_cast<std::uint64_t>(Notice::for_launcher)) leaving_machines_.insert(machine);
   } else if (!by_machine_.contains(machine) || by_machine_[machine]->is_gone) {
     by_machine_[machine] = &heirs_.emplace_back(process, call.is_member,
                                                 JobFolders::parse(ConstBytes(*result.message).subspan(sizeof answer)));

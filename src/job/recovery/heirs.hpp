@@ -64,7 +64,12 @@ class Heirs {
   /// Of any folder, or -1 if the job has none.
   int most_copies() const;
   void list_spares(const membership::View& view, bool asks_again);
-  void greet_new(const membership::View& view);
+  /// The other members, and the spares that have been listed.
+  void for_each_process(const membership::View& view,
+                        const std::function<void(const membership::Member&, bool is_member)>& use) const;
+  /// Returns whether a process of this machine may answer soon.
+  bool greet_neighbour(const membership::View& view);
+  void greet_others(const membership::View& view);
   void greet(Call& call);
   /// Returns whether the call is over.
   bool take_answer(Call& call, const membership::View& view);
@@ -73,6 +78,7 @@ class Heirs {
   const Leaver leaver_;
   std::deque<Heir> heirs_;
   std::map<Address, Heir*> by_machine_;  ///< The latest heir on each.
+  std::set<Address> leaving_machines_;   ///< Those whose launcher has had notice.
   std::set<membership::Member> greeted_;
   std::list<Call> calls_;                ///< The greetings that are still unanswered.
   std::optional<Call> listing_;          ///< The open question to the first member, for its list of spares.
