@@ -78,7 +78,7 @@ void Bequests::reading(const Path& folder, const std::function<void()>& work) tr
 void Bequests::note(const Path& folder, const ReasonToKeep& reason_to_keep) {
   if (reason_to_keep_ && reason_to_keep_->has_heirs) return;
   reason_to_keep_ = {reason_to_keep.has_heirs,
-                     fmt::format("{} is still needed, for {}", folder.string(), reason_to_keep.cause)};
+                     fmt::format("{} is still needed: {}", folder.string(), reason_to_keep.cause)};
 }
 
 }  // namespace sennit::recovery

@@ -43,7 +43,7 @@ void LeavingDisk::check(Occasion occasion) {
   if (found != bequests_.end() && found->second.await(Duration::zero()))
     reason_to_keep = found->second.reason_to_keep();
   if (!reason_to_keep) return;
-  const std::string text = fmt::format("this process has left on notice, but {}; {}", reason_to_keep->cause, kKeepDisk);
+  const std::string text = fmt::format("this process leaves on notice, but {}; {}", reason_to_keep->cause, kKeepDisk);
   if (reason_to_keep->has_heirs) throw Error(Errc::system, text);
   Log(job_.fabric.settings()).write(LogLevel::warn, "{}", text);
   run_again_after_exit();
