@@ -47,18 +47,18 @@ struct Room {
   std::uint64_t reserved_bytes = 0;  ///< What the teams that write to that disk need for their next versions.
 };
 
-void require(bool holds, std::errc otherwise = std::errc::protocol_error) {
+void insist(bool holds, std::errc otherwise = std::errc::protocol_error) {
   if (!holds) throw std::system_error(std::make_error_code(otherwise));
 }
 
 const std::byte* take(ConstBytes& bytes, std::size_t count) {
-  require(count <= bytes.size());
+  insist(count <= bytes.size());
   return std::exchange(bytes, bytes.subspan(count)).data();
 }
 
 Path take_path(ConstBytes& bytes, std::size_t count) {
   const std::string_view text(reinterpret_cast<const char*>(take(bytes, count)), count);
-  require(text.find('\0') == std::string_view::npos);
+  insist(text.find('\0') == std::string_view::npos);
   return text;
 }
 
@@ -135,7 +135,7 @@ void add_piece(KernelFileSystem& files, const Path& folder, const HeirsFolder::Q
   const Path file = version / asked.file.name(), unfinished = fmt::format("{}.{:016x}", file.string(), asked.token);
   try {
     // The pieces that follow a failed one must not take the room from another leaver.
-    require(asked.offset == 0 || files.open(unfinished), std::errc::io_error);
+    insist(asked.offset == 0 || files.open(unfinished), std::errc::io_error);
     if (asked.offset == 0) make_folders(files, version);
     files.append(unfinished, piece);
     inherited_bytes += piece.size();
@@ -143,7 +143,7 @@ void add_piece(KernelFileSystem& files, const Path& folder, const HeirsFolder::Q
     files.write(unfinished, {}, {});
     if (asked.step == BequestStep::synced_piece) return;
     const std::unique_ptr<OpenFile> whole = files.open(unfinished);
-    require(whole && whole->size_bytes() == asked.size_bytes, std::errc::io_error);
+    insist(whole && whole->size_bytes() == asked.size_bytes, std::errc::io_error);
     // Another leaver may have been quicker.
     has_intact(files, folder, asked.file) ? files.remove(unfinished) : files.rename(unfinished, file);
   } catch (const std::system_error&) {
@@ -199,13 +199,13 @@ Message HeirsFolder::message_of(Question question) const {
   const std::string paths = named_.native() + folder_.native();
   Message message = as_message(question);
   std::ranges::copy(std::as_bytes(std::span(paths)), std::back_inserter(message));
-  require(message.size() < kMostQuestionBytes, std::errc::filename_too_long);
+  insist(message.size() < kMostQuestionBytes, std::errc::filename_too_long);
   return message;
 }
 
 Message HeirsFolder::ask(const Question& question, std::size_t answer_bytes) {
   Message answer = ask_(std::array{message_of(question)}, answer_bytes);
-  require(answer.size() == answer_bytes);
+  insist(answer.size() == answer_bytes);
   return answer;
 }
 
@@ -236,13 +236,13 @@ bool HeirsFolder::give(FileSystem& own, const std::map<VersionFile, Path>& files
   if (lacking.empty()) return true;
   const auto opened = [&](const Path& path) {
     std::unique_ptr<OpenFile> file = own.open(path);
-    require(file != nullptr, std::errc::no_such_file_or_directory);
+    insist(file != nullptr, std::errc::no_such_file_or_directory);
     return file;
   };
   std::uint64_t bytes = 0;
   for (const auto& [file, path] : lacking) bytes += opened(path)->size_bytes();
   const auto room = load<Room>(ask({BequestStep::room}, sizeof(Room)).data());
-  require(bytes <= room.free_bytes, std::errc::no_space_on_device);
+  insist(bytes <= room.free_bytes, std::errc::no_space_on_device);
   if (room.free_bytes - bytes < room.reserved_bytes && !may_cramp) return false;
   for (const auto& [file, path] : lacking)
     send(*opened(path), {BequestStep::piece, file, unguessable_number(), file.id <= latest});
@@ -272,7 +272,7 @@ void HeirsFolder::send(OpenFile& file, Question question) {
 Message take_bequest(ConstBytes question) {
   const auto asked = load<HeirsFolder::Question>(take(question, sizeof(HeirsFolder::Question)));
   const Path named = take_path(question, asked.named_bytes), folder = take_path(question, asked.folder_bytes);
-  require(is_checkpoint_below(named, folder));
+  insist(is_checkpoint_below(named, folder));
   KernelFileSystem files(named);
   if (asked.step == BequestStep::room) return as_message(room_for(files, named, folder));
   if (asked.step == BequestStep::look) {
@@ -280,7 +280,7 @@ Message take_bequest(ConstBytes question) {
     return as_message(HeirsFolder::Look{std::ranges::count(files.list(folder), probe) != 0, inherited_bytes});
   }
   const WriteId& id = asked.file.id;
-  require(id.is_possible() && asked.file.number <= id.parts);
+  insist(id.is_possible() && asked.file.number <= id.parts);
   if (asked.step == BequestStep::intact) return {std::byte{has_intact(files, folder, asked.file)}};
   if (asked.step == BequestStep::present) {
     Message present(id.parts + 1, std::byte{0});

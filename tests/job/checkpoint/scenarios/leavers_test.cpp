@@ -4,7 +4,7 @@
 
 /// `begin ORDER OPTIONS ARGUMENT...` starts until_notice.py on those hosts. `notify SLOT...` gives these processes
 /// notice, and waits for their success. `suspend` does so for the last members, whose job is then unfinished.
-/// `take_away SLOT...` also empties their disks.
+/// `take_away SLOT...` also empties their disks. `is_joining SLOT` is whether that process can take notice.
 static const std::string kNotice = kOwnDisks + R"sh(
   begin() {
     local node; order=$1; : >$log
@@ -21,6 +21,7 @@ static const std::string kNotice = kOwnDisks + R"sh(
     for slot; do wait ${launchers[slot]}; is $? "${status:-0}"; done
   }
   suspend() { status=75 notify "$@"; }
+  is_joining() { netlab on ${order:$1:1} ps -L -o comm= -p $(pid_of $1) | grep -q sennit-monitor; }
   take_away() { local slot; notify "$@"; for slot; do rm -rf disk${order:slot:1}/a; done; }
 )sh";
 
@@ -102,13 +103,13 @@ static const sennit::test::Scenarios kTable{
       trial rm 1
     )sh"},
     // The spare's disk has the only files. The process that has lent them to the job crashes, and is restarted.
-    {.name = "restarted_spare_takes_only_files", .seconds = 15, .script = kNotice + R"sh(
+    {.name = "restarted_spare_takes_only_files", .seconds = 15, .script = kHeirs + R"sh(
       on_machines 2 '' 9 flush
       trial() {
         SENNIT_PEER_TIMEOUT=40s begin 02 '--start-with 1 --restart 1' 0; control await 60 1 '^ready with 9'
         if [[ $1 == crash ]]; then
           netlab on 2 kill -KILL $(pid_of 1); control await 60 2 '^pid 1'
-          control within 60 eval 'netlab on 2 grep -q sennit-monitor /proc/$(pid_of 1)/task/*/comm'
+          control within 60 is_joining 1
         fi
         notify 1
         must test -s disk0/a/checkpoint/version-1.*/part-0
@@ -118,6 +119,34 @@ static const sennit::test::Scenarios kTable{
       cp -r disk2/a kept; control trial live; ((jobs += 2))
       rm -r disk[02]/a; cp -r kept disk2/a
       trial crash
+    )sh"},
+    {.name = "leaver_keeps_older_marks", .script = kSpoilt + R"sh(
+      on_machines 2 '' 8 flush; mark=$(cd disk2; echo a/*/*.durable)
+      on_machines 2 '' 9 flush; touch disk2/$mark
+      spares_leave 012
+      must test -e disk0/$mark
+    )sh"},
+    // Some of four machines write a version. In the next job any are spares, and any leave at once with their disks.
+    {.name = "chained_leavers", .cases = {"1", "2"}, .script = kHeirs + R"sh(
+      RANDOM=$1; export SENNIT_MAY_SHRINK=1 SENNIT_MAY_GROW=1 SHRINK=1
+      shuffle() { local left=(0 1 2 3) at; drawn=; for at in 4 3 2 1; do at=$((RANDOM % at)); drawn+=${left[at]}; left=(${left[@]:0:at} ${left[@]:at+1}); done; }
+      for step in 1 2 3 4; do
+        shuffle; on_machines $drawn "--start-with $((1 + RANDOM % 4))" $step flush
+        ((step == 1)) || has + "^restored $((step - 1))"; has 0 'errors\.'; export SENNIT_MAY_START_FRESH=0
+        shuffle; first=$((1 + RANDOM % 4)); begin $drawn "--start-with $first" 0
+        must await 60 $first ^ready; has + "^ready with $step"
+        for slot in 0 1 2 3; do control within 60 is_joining $slot; done
+        shuffle; going=$(fold -w 1 <<<${drawn:RANDOM % 3 + 1}); echo "step $step: hosts $order, $first members, notice for" $going
+        status='@(0|75)' notify $going
+        # If all members leave, the job may end before a spare has handed its files on.
+        if (($(count 'keep this machine'))); then
+          is $(grep -c "[0-$((first - 1))]" <<<$going) $first
+        else
+          for slot in $going; do rm -rf disk${order:slot:1}/a; done
+        fi
+        end
+      done
+      on_machines 0123 ''; has + '^restored 4'
     )sh"},
     // Nothing tells it which folders the job has, so it cannot show that its disk is not needed.
     {.name = "spare_leaves_before_it_finds_job", .script = R"sh(
