@@ -291,6 +291,21 @@ TEST_F(FinishingJob, TheEndGetsRoundAHeadAndItsSecondThatDiedBeforeTheyHeardOfIt
   EXPECT_TRUE(job_[5].finished() && job_[6].finished());
 }
 
+TEST(LeavingJob, AllLearnHowItHasEndedAlsoFromLastWordsAlone) {
+  for (const Ending ending : {Ending::suspended, Ending::unsaved}) {
+    SmallJob job(8, 4);
+    job[6].dismiss(job[6].view()->slots(), 0, ending == Ending::unsaved);
+    job.is_cut = [&](std::size_t, std::size_t to) { return to >= 4 && job[0].finished(); };
+    job.pass(5s);
+    ASSERT_FALSE(job[5].finished());
+    job[5].contact_failed(job[1].self(), Errc::peer_exited, job[1].last_words());
+    for (const std::size_t process : {0, 3, 5}) {
+      EXPECT_TRUE(job[process].finished());
+      EXPECT_EQ(job[process].view()->ending, ending);
+    }
+  }
+}
+
 TEST(Change, OneThatCannotFollowTheViewIsIgnored) {
   SmallJob job(3);
   Report report = job[0].report_for(job[1].self(), false);
