@@ -411,6 +411,19 @@ void sennit_fortran_recover(sennit_job* const* job, double seconds, int* error) 
   report(error, [&] { return sennit_recover(opened(job), seconds, nullptr, &lost); });
 }
 
+void sennit_fortran_should_resize(sennit_job* const* job, bool* answer, int* error) {
+  int resizes = 0;
+  report(error, [&] { return sennit_should_resize(opened(job), 0, &resizes); });
+  *answer = resizes != 0;
+}
+
+void sennit_fortran_resize(sennit_job* const* job, int* error) {
+  report(error, [&] { return sennit_resize(opened(job), 0); });
+}
+
+bool sennit_fortran_has_left(sennit_job* const* job) { return *job != nullptr && sennit_has_left(*job) != 0; }
+int sennit_fortran_exit_status() { return sennit_exit_status(); }
+
 void sennit_fortran_finish(sennit_job* const* job, int* error) {
   report(error, [&] { return sennit_finish(opened(job)); });
 }

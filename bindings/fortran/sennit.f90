@@ -14,6 +14,8 @@ module sennit
   ! The error codes, from SENNIT_OK on, and the operations, from SENNIT_SUM on, as in sennit.h.
   include "enumerations.inc"
   integer(c_int), parameter :: SENNIT_ANY_PEER = -huge(0_c_int)
+  ! The exit status of a job that is saved but unfinished, and must be run again.
+  integer(c_int), parameter :: SENNIT_EXIT_RUN_AGAIN = 75
 
   type, bind(c) :: sennit_job
     type(c_ptr), private :: handle = c_null_ptr
@@ -85,6 +87,31 @@ module sennit
       real(c_double), value :: seconds
       integer(c_int), intent(out), optional :: error
     end subroutine
+
+    ! A collective: whether a rank has had notice, or the job could grow. If so, save, resize and recover.
+    subroutine sennit_should_resize(job, answer, error) bind(c, name="sennit_fortran_should_resize")
+      import
+      type(sennit_job), intent(in) :: job
+      logical(c_bool), intent(out) :: answer
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    subroutine sennit_resize(job, error) bind(c, name="sennit_fortran_resize")
+      import
+      type(sennit_job), intent(in) :: job
+      integer(c_int), intent(out), optional :: error
+    end subroutine
+
+    ! Whether this process has left the job on notice, in `sennit_recover`, and should exit.
+    logical(c_bool) function sennit_has_left(job) bind(c, name="sennit_fortran_has_left")
+      import
+      type(sennit_job), intent(in) :: job
+    end function
+
+    ! The status with which this process should exit. The library puts it in place of a 0.
+    integer(c_int) function sennit_exit_status() bind(c, name="sennit_fortran_exit_status")
+      import
+    end function
 
     ! Ends a surviving job. If it fails, recover and go on.
     subroutine sennit_finish(job, error) bind(c, name="sennit_fortran_finish")

@@ -32,7 +32,7 @@ static const sennit::test::Scenarios kEndings{
       control await 60 $teams 'has saved 5$'
       if [[ $1 == masked ]]; then kill -USR1 $(for rank in {0..3}; do pid_of $rank; done); else notify 0; fi
       ends 0 75
-      has 0 'has finished|restarting|rror'; has 1 'saved but unfinished'; has $ranks 'has left'
+      has 0 'has finished|restarting|rror'; has 1 'saved but unfinished'; has $ranks '^has left'
       STEPS=$(($(sed -n 's/.*has saved //p' "$log" | largest) + 3)) machine 0 -n $ranks --name second
       ends 0 0
       has $teams 'has finished'; has $teams 'has saved 5$'
@@ -71,6 +71,15 @@ static const sennit::test::Scenarios kEndings{
       trial 0 0; has + 'status 75'; has + 'run me again'; has 0 'work is lost|status [12]'
       trial 1 0; has 1 'work is lost'; has 1 'status 1'; has 1 'status 0'
       trial 1 1; has 2 'status 0'; has 0 'work is lost|run me again'
+    )sh"},
+
+    {.name = "fortran_tells_that_its_job_must_run_again", .script = kLaunchers + R"sh(
+      needs "a Fortran compiler" test -e "$build/fortran/sennit.mod"
+      control gfortran -I"$build/fortran" "$here/until_notice.f90" -L"$build/lib" -Wl,-rpath,"$build/lib" -lsennit_fortran
+      program=./a.out
+      machine 0 -n 2
+      control await 60 2 ^joined
+      notify 0; ends 0 75; has 2 'run me again'
     )sh"},
 
     {.name = "failure_outranks_running_again", .script = R"sh(
