@@ -31,7 +31,7 @@ A restore can go only by the bytes on the disks that it reaches, and by its own 
 | Only a late spare was in the last job. | A first job whose spares come hours later. Any finite wait is too short for some spare, so the 2 s only cover those that start with the job. |
 | The version is under a path that only a spare or another team will name. | The same first job. A spare waits in `join`, and has named no folder yet. |
 
-Telling them apart takes a record outside the job, or an option by which the user says that a version is expected.
+Telling them apart takes a record outside the job, or a word from the user. [rolls.md](rolls.md) has since added that word, and replaced the rules above on unreadable disks and absent machines.
 
 A later job with all disks notices [a history that began afresh](bugs/longer_history_hides_earlier_one.md), and [a branch from an older version](bugs/longer_branch_hides_earlier_one.md), whatever its number.
 

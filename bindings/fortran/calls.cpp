@@ -34,11 +34,11 @@ struct Completion {
 };
 
 struct Checkpoint {
-  sennit_job* job = nullptr;
+  unsigned allowed = 0;  ///< What `sennit_checkpoint_open` was told. Each restore adds the sizes that it handles.
   sennit_checkpoint* handle = nullptr;
   std::list<std::string> names;
   std::vector<sennit_named_buffer> buffers;
-  const char* refusal = nullptr;  ///< Why the last restore was refused, if a save would now lose parts.
+  std::string refusal;  ///< Why the last restore was refused, if it was. A save would then lose what it has not read.
 };
 
 thread_local std::string last_error;
@@ -428,17 +428,16 @@ void sennit_fortran_finish(sennit_job* const* job, int* error) {
   report(error, [&] { return sennit_finish(opened(job)); });
 }
 
-void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpoint, int copies, Array* folder,
-                                    const int* disk_every, int* error) {
+void sennit_fortran_checkpoint_open(sennit_job* const* job, Checkpoint** checkpoint, int copies, const char* folder,
+                                    const int* disk_every, int* error, bool may_start_fresh, bool may_lack_disks) {
   report(error, [&] {
     auto made = std::make_unique<Checkpoint>();
-    const int code = folder == nullptr
-                         ? sennit_checkpoint_open(opened(job), copies, &made->handle)
-                         : sennit_checkpoint_open_on_disk(opened(job), nullptr, copies, trimmed(*folder).c_str(),
-                                                          disk_every != nullptr ? *disk_every : 1, &made->handle);
-    made->job = *job;
-    if (code == SENNIT_OK) *checkpoint = made.release();
-    return code;
+    const int code = sennit_checkpoint_open_on_disk(opened(job), nullptr, copies, folder,
+                                                    disk_every != nullptr ? *disk_every : 1, &made->handle);
+    if (code != SENNIT_OK) return code;
+    made->allowed = (may_start_fresh ? SENNIT_MAY_START_FRESH : 0) | (may_lack_disks ? SENNIT_MAY_LACK_DISKS : 0);
+    *checkpoint = made.release();
+    return sennit_checkpoint_allow((*checkpoint)->handle, (*checkpoint)->allowed);
   });
 }
 
@@ -453,7 +452,7 @@ void sennit_fortran_checkpoint_add(Checkpoint* const* checkpoint, Array* name, A
 void sennit_fortran_checkpoint_save(Checkpoint* const* checkpoint, std::uint64_t* version, int* error) {
   report(error, [&] {
     const Checkpoint& own = *opened(checkpoint);
-    require(own.refusal == nullptr, own.refusal);
+    require(own.refusal.empty(), own.refusal.c_str());
     return sennit_checkpoint_save(own.handle, own.buffers.data(), own.buffers.size(), version);
   });
 }
@@ -467,19 +466,12 @@ void sennit_fortran_checkpoint_restore_parts(Checkpoint* const* checkpoint, std:
   sennit_restored restored{};
   report(error, [&] {
     Checkpoint& own = *opened(checkpoint);
-    const int code = sennit_checkpoint_restore(own.handle, own.buffers.data(), own.buffers.size(), &restored);
-    if (code != SENNIT_OK) return code;
-    own.refusal = nullptr;
-    if (restored.version == 0) return code;
-    if (!takes_inherited && (restored.parts > sennit_size(own.job) || restored.inherited_count != 0))
-      own.refusal =
-          "the checkpoint has parts of ranks that are gone, which would be lost: run as many ranks as saved it, or "
-          "give sennit_checkpoint_restore `inherited` and read those parts";
-    if (part == nullptr && (restored.parts < sennit_size(own.job) || restored.part < 0))
-      own.refusal =
-          "the checkpoint has no part for some ranks: run as many ranks as saved it, or give sennit_checkpoint_restore "
-          "`part`, which is -1 for those";
-    require(own.refusal == nullptr, own.refusal);
+    const unsigned sizes = (part != nullptr ? SENNIT_MAY_GROW : 0) | (takes_inherited ? SENNIT_MAY_SHRINK : 0);
+    int code = sennit_checkpoint_allow(own.handle, own.allowed | sizes);
+    if (code == SENNIT_OK)
+      code = sennit_checkpoint_restore(own.handle, own.buffers.data(), own.buffers.size(), &restored);
+    if (code == SENNIT_OK) own.refusal.clear();
+    if (code == SENNIT_INVALID_ARGUMENT) own.refusal = sennit_last_error();
     return code;
   });
   if (version != nullptr) *version = restored.version;

@@ -120,19 +120,6 @@ module sennit
       integer(c_int), intent(out), optional :: error
     end subroutine
 
-    ! `copies` other ranks keep a copy of each rank's data. With a `folder`, each version whose number is a multiple of
-    ! `disk_every`, which is 1 unless you give it, is also written there in the background.
-    subroutine sennit_checkpoint_open(job, checkpoint, copies, folder, disk_every, error) &
-        bind(c, name="sennit_fortran_checkpoint_open")
-      import
-      type(sennit_job), intent(in) :: job
-      type(sennit_checkpoint), intent(out) :: checkpoint
-      integer(c_int), value :: copies
-      character(kind=c_char, len=*), intent(in), optional :: folder
-      integer(c_int), intent(in), optional :: disk_every
-      integer(c_int), intent(out), optional :: error
-    end subroutine
-
     subroutine sennit_checkpoint_save(checkpoint, version, error) bind(c, name="sennit_fortran_checkpoint_save")
       import
       type(sennit_checkpoint), intent(in) :: checkpoint
@@ -315,6 +302,42 @@ contains
     if (count == 0) return
     call c_f_pointer(first, parts, [count])
     inherited(:) = parts
+  end subroutine
+
+  ! `copies` other ranks keep a copy of each rank's data. With a `folder`, each version whose number is a multiple of
+  ! `disk_every`, which is 1 unless you give it, is also written there in the background. The last two are as in
+  ! sennit/checkpoint.hpp.
+  subroutine sennit_checkpoint_open(job, checkpoint, copies, folder, disk_every, error, may_start_fresh, may_lack_disks)
+    type(sennit_job), intent(in) :: job
+    type(sennit_checkpoint), intent(out) :: checkpoint
+    integer(c_int), value :: copies
+    character(kind=c_char, len=*), intent(in), optional :: folder
+    integer(c_int), intent(in), optional :: disk_every
+    integer(c_int), intent(out), optional :: error
+    logical, intent(in), optional :: may_start_fresh, may_lack_disks
+    logical(c_bool) :: fresh, lacks
+    interface
+      subroutine open_it(job, checkpoint, copies, folder, disk_every, error, fresh, lacks) &
+          bind(c, name="sennit_fortran_checkpoint_open")
+        import
+        type(sennit_job), intent(in) :: job
+        type(sennit_checkpoint), intent(out) :: checkpoint
+        integer(c_int), value :: copies
+        character(kind=c_char), intent(in) :: folder(*)
+        integer(c_int), intent(in), optional :: disk_every
+        integer(c_int), intent(out), optional :: error
+        logical(c_bool), value :: fresh, lacks
+      end subroutine
+    end interface
+    fresh = .false.
+    lacks = .false.
+    if (present(may_start_fresh)) fresh = may_start_fresh
+    if (present(may_lack_disks)) lacks = may_lack_disks
+    if (present(folder)) then
+      call open_it(job, checkpoint, copies, trim(folder) // c_null_char, disk_every, error, fresh, lacks)
+    else
+      call open_it(job, checkpoint, copies, c_null_char, disk_every, error, fresh, lacks)
+    end if
   end subroutine
 
   ! After a restore, copies a variable of an inherited part into an array of the same size.

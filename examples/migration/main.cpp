@@ -126,7 +126,7 @@ void stack_shots(sennit::Job& job, sennit::Checkpoint& checkpoint, Stack& stack,
 void run(const std::string& name, int shots) {
   sennit::Job job = sennit::Job::join({.survive = true});
   Stack stack(job.domain());
-  sennit::Checkpoint checkpoint(job);
+  sennit::Checkpoint checkpoint(job, {.may_shrink = true});
   while (true) {
     try {
       stack_shots(job, checkpoint, stack, shots);

@@ -14,6 +14,6 @@ An independent test of daf0914f, made by a model, found two faults in the first 
 
 **Cost.** To resume with fewer teams, remove the others' signs. A survey lists one more folder on each disk.
 
-**What remains.** There is no error for a team whose spares never come, for one that only failures had formed, or in a folder of an earlier release. The first cannot be refused at the restore, since the spares may come hours later. Nothing in those folders is changed. `unformed_team_is_not_restored` is the expected failure.
+**What remained.** There was no error for a team whose spares never come, for one that only failures had formed, or in a folder of an earlier release. The first cannot be refused at the restore, since the spares may come hours later. Nothing in those folders is changed. `unformed_team_is_not_restored` showed that.
 
-An error at the job's end was weighed, and not built. A farm whose other teams have redone that team's work makes the same calls, and its result is right.
+An error at the job's end was weighed, and not built at first, since a farm whose other teams have redone that work made the same calls. It now says so with `teams_redo_lost_work`. So the survey goes by the folders after all, and `finish` fails if no team has taken one that has a version.

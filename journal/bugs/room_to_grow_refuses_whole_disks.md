@@ -6,6 +6,6 @@
 
 **Fix.** There is no such doubt if the current machines have a rank for every part, so that no absent machine need have written the version.
 
-**What remains.** If one did, the disks have the same bytes whether or not the job went on without them. The restore then refuses, since the other error would lose data. `absent_spares_give_older_version` and the expected failure `absent_spares_refuse_latest_version` are those twins.
+**What remained.** If one did, the disks have the same bytes whether or not the job went on without them. [A quorum and the user's word](../rolls.md) have since replaced that guess. `absent_spares_give_older_version` and `absent_spares_refuse_latest_version` are those twins, without the word and with it.
 
 **Test.** The scenario of this name.

@@ -71,6 +71,7 @@ class Job {
         if (skips_alike) save->skip_alike();
         procedures.push_back(std::move(save));
       } else {
+        store.allow({.grow = 1, .shrink = 1});
         procedures.push_back(std::make_unique<Restore>(store, seat, collectives.starter(rank), buffers));
       }
     }

@@ -73,6 +73,11 @@ int main(int count, char** arguments) {
     REQUIRE(sennit_is_peer_failure(error != SENNIT_OK ? error : sennit_checkpoint_save(checkpoint, buffers, 2, NULL)));
     REQUIRE(sennit_recover(job, count > 1 ? 0 : -1, NULL, NULL) == SENNIT_OK);
   }
+  if (sennit_size(job) < 3) {
+    REQUIRE(sennit_checkpoint_restore(checkpoint, buffers, 1, &restored) == SENNIT_INVALID_ARGUMENT && value == 0);
+    REQUIRE(sennit_checkpoint_allow(checkpoint, 2 * SENNIT_MAY_SHRINK) == SENNIT_INVALID_ARGUMENT);
+    REQUIRE(sennit_checkpoint_allow(checkpoint, SENNIT_MAY_SHRINK) == SENNIT_OK);
+  }
   REQUIRE(sennit_checkpoint_restore(checkpoint, buffers, 1, &restored) == SENNIT_OK);
   REQUIRE(restored.version == 2 && restored.parts == 3 && value == 100 + restored.part);
   require_text(checkpoint, restored.part);

@@ -170,7 +170,8 @@ class Rank {
     refused([&] { checkpoint_->read(job.rank(), "stamp"); });
   }
 
-  std::optional<Checkpoint> checkpoint_{std::in_place, job, CheckpointOptions{.copies = number_in("COPIES", 1)}};
+  std::optional<Checkpoint> checkpoint_{std::in_place, job,
+                                        CheckpointOptions{.copies = number_in("COPIES", 1), .may_shrink = true}};
   Stamp stamp_;
   std::vector<std::uint64_t> field_;
   const NamedBuffers buffers_{{"stamp", stamp_}, {"field", field_}};

@@ -45,7 +45,8 @@ void say(const std::string& line) {
 class Rank {
  public:
   explicit Rank(const std::string& folder)
-      : checkpoint_(job, {.folder = folder, .disk_every = number_in("DISK_EVERY", 1)}) {}
+      : checkpoint_(
+            job, {.folder = folder, .disk_every = number_in("DISK_EVERY", 1), .may_grow = true, .may_shrink = true}) {}
 
   /// "WORD=13" is for ranks 1 and 3 only. An error other than a peer's failure is printed, and the script goes on.
   void run(const std::string& script) {

@@ -347,7 +347,7 @@ contains
     type(sennit_checkpoint) :: checkpoint
     integer, volatile :: runs
     runs = 0
-    call sennit_checkpoint_open(job, checkpoint, 1, folder="saved  ")
+    call sennit_checkpoint_open(job, checkpoint, 1, folder="saved  ", may_start_fresh=.true.)
     call sennit_checkpoint_add(checkpoint, "runs", runs)
     call sennit_checkpoint_restore(checkpoint)
     runs = runs + 1

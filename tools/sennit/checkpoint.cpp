@@ -254,9 +254,10 @@ void add_action(CLI::App& parent, const char* name, const char* summary, bool ve
   app.add_option("folders", *folders, "The job's folder, or one for each machine's disk")
       ->required()
       ->check(
-          [](const std::string& typed) {  // `FOLDER/*` names the teams' signs too.
-            return team_of_sign(Path(typed).filename().string()) ? CLI::ExistingPath(typed)
-                                                                 : CLI::ExistingDirectory(typed);
+          [](const std::string& typed) {  // `FOLDER/*` names the signs too.
+            const std::string last = Path(typed).filename();
+            return team_of_sign(last) || number_of_sign(last) != 0 ? CLI::ExistingPath(typed)
+                                                                   : CLI::ExistingDirectory(typed);
           },
           "DIR");
   app.callback([=] {

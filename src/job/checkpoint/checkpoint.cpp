@@ -181,8 +181,9 @@ struct Checkpoint::State {
         named(named_folder(options)) {
     if (named.empty()) return;
     const std::uint32_t berth = store.ledger().team.berth;
-    folder.emplace((berth == 0 ? named : named / folder_name_of_team(berth)) / folder_name_of(options.name));
-    if (const std::uint32_t count = store.ledger().team.count) folder->teams = {named, berth, count};
+    folder.emplace((berth == 0 ? named : named / folder_name_of_team(berth)) / folder_name_of(options.name), named);
+    if (const Ledger::Team& team = store.ledger().team; team.count != 0)
+      folder->teams = {berth, team.count, team.redo_lost_work};
   }
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
@@ -230,7 +231,7 @@ struct Checkpoint::State {
     return made;
   }
 
-  BackgroundWriter::Tell teller() {
+  decltype(Site::tell_lenders) teller() {
     if (epoch->seat.rank != 0) return nullptr;
     return [this, told = std::make_shared<Lenders::Told>()](const Folder& state, const WriteId& id,
                                                             const Ancestry& ancestry) {
@@ -245,15 +246,31 @@ struct Checkpoint::State {
     if (!progress) return;
     folder->writes = progress->writes;
     folder->durable = progress->durable;
+    folder->roll_epoch = progress->roll_epoch;
+    folder->roll_write = progress->roll_write;
     progress.reset();
   }
 
-  /// Any thread may call it.
-  void report(const Folder& state, const std::optional<Error>& error, const std::optional<Log>& log) {
+  // Any thread may call these three.
+  void report_folder(const Folder& state) {
+    const std::scoped_lock lock(report_mutex);
+    progress = {state.writes, state.durable, state.roll_epoch, state.roll_write};
+  }
+  void report_write(const std::optional<Error>& error, const std::optional<Log>& log) {
     const std::scoped_lock lock(report_mutex);
     if (error && !write_failure && log) log->write(LogLevel::warn, "{}", error->what());
     write_failure = error;
-    progress = {state.writes, state.durable};
+  }
+  void each_lender(bool waits, const OnWait& on_wait, const std::function<void(BorrowedDisk&)>& use) try {
+    Ledger::Team& team = store.ledger().team;
+    const std::shared_lock lock(team.lending);
+    if (team.lenders == nullptr) return;
+    for (const Lender& lender : team.lenders->find(waits, on_wait).lenders) {
+      BorrowedDisk disk(*team.lenders, lender, named, on_wait);
+      use(disk);
+    }
+  } catch (const Error&) {
+    return;  // The epoch or the job is over, so the other lenders are out of reach.
   }
 
   /// Takes the folder over, unless the job has it already, and starts the epoch's writer. If a bad disk prevents that,
@@ -266,15 +283,19 @@ struct Checkpoint::State {
     epoch->run(takeover, on_wait);
     const std::optional<Log> log = job.rank() == 0 ? std::optional(Log(job.settings())) : std::nullopt;
     if (takeover.spares_memory()) {
-      report(*folder, takeover.refusal(), log);
+      report_write(takeover.refusal(), log);
       return takeover.refusal();
     }
     throw_if_refused(takeover.refusal(), takeover.opening());
     try {
       abandoned.reserve(abandoned.size() + 1);  // Giving up must not need memory.
-      epoch->writer = std::make_unique<BackgroundWriter>(
-          named, *folder, epoch->seat, epoch->another_group(on_wait),
-          [this, log](const Folder& state, const std::optional<Error>& error) { report(state, error, log); }, teller());
+      BackgroundWriter::Hooks hooks{std::bind_front(&State::report_folder, this),
+                                    [this, log](const std::optional<Error>& error) { report_write(error, log); },
+                                    teller(), nullptr};
+      if (job.rank() == 0) hooks.each_lender = std::bind_front(&State::each_lender, this);
+      epoch->writer =
+          std::make_unique<BackgroundWriter>(named, *folder, epoch->seat, epoch->another_group(on_wait),
+                                             takeover.opening().allowed().lack_disks != 0, std::move(hooks));
       return std::nullopt;
     } catch (...) {
       epoch->give_up();
@@ -343,6 +364,9 @@ struct Checkpoint::State {
     if (!spreading.restored()) return;
     epoch->is_whole = true;
     store.committed().placed_for = leavers;
+    // The roll of this writer has only the disks that stay.
+    if (folder->job != 0 && !start_writer({}, on_wait))
+      epoch->await_writer([&](BackgroundWriter& writer) { writer.await_rest(on_wait); });
     if (!is_flushed || !mend({files, *folder, epoch->seat, epoch->starter()}, on_wait)) return flush(on_wait);
     store.note_flushed();  // The restore has taken that back.
   }
@@ -367,6 +391,12 @@ struct Checkpoint::State {
       for (const int part : parts) readable.emplace(part, BufferIndex(buffers_of(part)));
     }
     return restored;
+  }
+
+  void note_teams(std::uint64_t count) {
+    std::atomic<std::uint32_t>& stored = store.ledger().team.stored;
+    const auto found = static_cast<std::uint32_t>(std::min<std::uint64_t>(count, UINT32_MAX));
+    for (std::uint32_t before = stored; before < found && !stored.compare_exchange_weak(before, found);) continue;
   }
 
   void require_folder() const {
@@ -434,7 +464,7 @@ struct Checkpoint::State {
   std::optional<Folder> folder;
   std::uint64_t flushed_base = 0;  ///< The version of an earlier job that `flush` has returned, or 0.
   struct Progress {
-    std::uint64_t writes, durable;
+    std::uint64_t writes, durable, roll_epoch, roll_write;
   };
   std::mutex report_mutex;             ///< Guards the next two.
   std::optional<Progress> progress;    ///< What the writer has reported, until `folder` has taken it in.
@@ -521,6 +551,7 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
     state_->note_writes();
   }
   Restored restored = state_->restore(restore, restore.opening(), on_wait);
+  state_->note_teams(restore.other_teams());
   for (const std::string& warning : restore.warnings())
     Log(state_->job.settings()).write(LogLevel::warn, "{}", warning);
   if (!restored.from_disk) state_->resume_write(on_wait);

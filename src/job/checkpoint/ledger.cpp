@@ -138,6 +138,16 @@ void Ledger::note_folder(NamedFolder folder) {
   folders_.insert(std::move(folder));
 }
 
+bool Ledger::is_admitted_to(const std::string& named) const {
+  const std::scoped_lock lock(mutex_);
+  return admitted_.contains(named);
+}
+
+void Ledger::note_admitted(const std::string& named) {
+  const std::scoped_lock lock(mutex_);
+  if (!named.empty()) admitted_.insert(named);
+}
+
 void Ledger::note_machine(std::uint32_t rank, std::uint32_t machine) {
   const std::scoped_lock lock(mutex_);
   if (rank >= machines_.size()) machines_.resize(rank + 1);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cctype>
 #include <set>
 #include <utility>
 
@@ -36,6 +37,18 @@ Slot Seat::slot_of(Rank any) const {
 }
 
 bool Seat::lacks(Slot any) const { return any == kNoSlot || std::ranges::binary_search(dropped, any); }
+
+std::string how_to_allow(std::string_view word) {
+  std::string upper(word);
+  std::ranges::transform(upper, upper.begin(), [](unsigned char letter) { return std::toupper(letter); });
+  const std::string in_fortran = word == "grow"     ? "`part=` to the restore"
+                                 : word == "shrink" ? "`inherited=` to the restore"
+                                                    : fmt::format("`may_{}=.true.`", word);
+  return fmt::format(
+      "start it with SENNIT_MAY_{1}=1, or give the checkpoint `.may_{0} = true` in C++, `may_{0}=True` in "
+      "Python, `sennit_checkpoint_allow(checkpoint, SENNIT_MAY_{1})` in C, or {2} in Fortran",
+      word, upper, in_fortran);
+}
 
 void Procedure::advance() {
   if (is_sharing_list_) {

@@ -28,6 +28,9 @@ struct Seat {
   std::size_t neighbours = 0;  ///< How many ranks this one's machine has, itself included.
 };
 
+/// The end of a refusal, which says how to give the option `may_WORD` in each language.
+std::string how_to_allow(std::string_view word);
+
 /// Starts a collective on a group of all ranks that nothing else uses, and returns at once.
 using StartCollective = std::function<void(const Collective&)>;
 

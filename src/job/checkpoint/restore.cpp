@@ -71,6 +71,7 @@ void Restore::exchange_sizes() {
   const RepairPlan plan(seat_.placement, version.parts, all_holdings());
   if (!plan.lost.empty()) return refuse_for_loss(plan.lost);
   const int own = seat_.rank < plan.own_part.size() ? static_cast<int>(plan.own_part[seat_.rank]) : Restored::kNoPart;
+  own_parts_ = plan.own_part.size();
   restored_ = {version.number, static_cast<int>(version.parts), own, {}};
   for (Part part = 0; part < version.parts; ++part) {
     if (plan.reader[part] == seat_.rank && std::cmp_not_equal(part, own))
@@ -135,6 +136,7 @@ void Restore::fill_buffers() {
     return refuse(Errc::protocol_error,
                   fmt::format("rank {} was sent a corrupt copy of the checkpoint", corrupt_at - 1));
   }
+  if (refuse_other_size()) return;
   if (misfit_at != 0) {
     return refuse(Errc::invalid_argument,
                   fmt::format("cannot restore version {} of {}: {}", restored_.version, store_.title(),
@@ -144,6 +146,21 @@ void Restore::fill_buffers() {
   const BufferIndex saved = own_buffers();
   for (const NamedBuffer& buffer : buffers_) buffer.take(saved.find(buffer.name()).value());
   finish();
+}
+
+bool Restore::refuse_other_size() {
+  const std::size_t inherited = restored_.parts - own_parts_, further = seat_.placement.size() - own_parts_;
+  const bool must_shrink = inherited != 0 && allowed().shrink == 0;
+  if (!must_shrink && (further == 0 || allowed().grow != 0)) return false;
+  refuse(Errc::invalid_argument,
+         fmt::format("version {} of {} was saved by {} ranks, and this job has {}, so {}: run it with as many, or if "
+                     "the program {}, {}",
+                     restored_.version, store_.title(), restored_.parts, seat_.placement.size(),
+                     must_shrink ? fmt::format("the data of {} would reach no buffer", inherited)
+                                 : fmt::format("{} would get no data", further),
+                     must_shrink ? "reads the inherited parts or does not need them" : "handles a part of -1",
+                     how_to_allow(must_shrink ? "shrink" : "grow")));
+  return true;
 }
 
 void Restore::refuse_for_loss(std::span<const Part> lost) {

@@ -35,6 +35,8 @@ class Restore final : public Procedure {
   void fill_buffers();
 
   std::vector<Holding> all_holdings() const;
+  /// Returns whether it has refused, since a part has no rank or a rank no part, and no caller has allowed that.
+  bool refuse_other_size();
   void refuse_for_loss(std::span<const Part> lost);
   BufferIndex own_buffers() const;
   /// What is wrong with the first of the caller's buffers that cannot be filled, if there is one.
@@ -52,6 +54,7 @@ class Restore final : public Procedure {
   std::map<Part, Copy> arriving_;
   /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.
   std::array<Rank, 2> own_complaints_{}, complaints_{};
+  std::size_t own_parts_ = 0;  ///< How many ranks have a part of their own.
   std::size_t corrupt_copies_ = 0;
   Restored restored_;
 };

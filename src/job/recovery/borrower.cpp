@@ -96,7 +96,7 @@ Borrower::Found Borrower::lenders_among(std::span<const Member> all) {
 }
 
 Borrower::Found Borrower::find(bool needs_absent, const OnWait& on_wait) {
-  for (const Time due = needs_absent ? deadline_after(now(), peer_timeout_) : spares_due_;; pause(on_wait)) {
+  for (const Time due = needs_absent ? deadline_after(now(), peer_timeout_) : spares_due_.load();; pause(on_wait)) {
     const bool is_due = now() >= due || !monitor_.ask(&Membership::view)->is_elastic();
     if (Found found = lenders_among(processes(on_wait)); is_due || found.absent == 0) return found;
   }

@@ -37,7 +37,7 @@ class Borrower final : public checkpoint::Lenders {
   const std::shared_ptr<checkpoint::Ledger> ledger_;
   const std::uint32_t slots_;
   const Duration peer_timeout_;
-  Time spares_due_{};
+  std::atomic<Time> spares_due_{};
 };
 
 }  // namespace sennit::recovery

@@ -48,7 +48,8 @@ TEST(Fortran, LeavingAJobThatCannotFinishFailsTheProcess) {
 
 TEST(Fortran, ANewJobRestoresFromDisk) {
   const ShellResult result =
-      job_script(std::string("cd $dir; for run in 1 2; do sennit run -n 2 -- ") + kRank + " disk; done; ls -d saved");
+      job_script(std::string("cd $dir; unset SENNIT_MAY_START_FRESH; for run in 1 2; do sennit run -n 2 -- ") + kRank +
+                 " disk; done; ls -d saved");
   EXPECT_EQ(occurrences(result, "run 2"), 2) << result;
   EXPECT_EQ(result.status, 0);
 }

@@ -40,7 +40,10 @@ def raises(kind, call):
 
 shrinks = "shrink" in sys.argv
 with sennit.join(survive=True) as job:
-    checkpoint, unprotected = sennit.Checkpoint(job), sennit.Checkpoint(job, copies=0, name="unprotected")
+    checkpoint, unprotected = (
+        sennit.Checkpoint(job, may_shrink=True),
+        sennit.Checkpoint(job, copies=0, name="unprotected", may_shrink=True),
+    )
     assert checkpoint.protection == (0, 1)
     if job.epoch == 0:
         try:

@@ -19,7 +19,7 @@ def check(values: dict[str, object], part: int) -> None:
 
 
 job = sennit.join()
-checkpoint = sennit.Checkpoint(job, folder=Path(sys.argv[1]))
+checkpoint = sennit.Checkpoint(job, folder=Path(sys.argv[1]), may_grow=True, may_shrink=True)
 if restored := checkpoint.restore():
     assert restored.from_disk
     check(dict(restored), restored.part)

@@ -31,8 +31,11 @@ void work(sennit::Job& job, sennit::Checkpoint& checkpoint, u64 number) {
 int main(int, char** argv) try {
   note("started", "'copies':%s", argv[1]);
   sennit::Job job = sennit::Job::join({.survive = true});
-  sennit::Checkpoint checkpoint(job,
-                                {.copies = std::stoi(argv[1]), .folder = argv[3], .disk_every = std::stoi(argv[4])});
+  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1]),
+                                      .folder = argv[3],
+                                      .disk_every = std::stoi(argv[4]),
+                                      .may_grow = true,
+                                      .may_shrink = true});
   for (std::string change = "null";;) {
     note_entry(job, change);
     try {

@@ -124,7 +124,7 @@ int main(int, char** argv) try {
   std::signal(SIGUSR1, [](int) { asked_to_leave = 1; });
   note("started", "'copies':%s", argv[1]);
   sennit::Job job = sennit::Job::join({.survive = true});
-  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1])});
+  sennit::Checkpoint checkpoint(job, {.copies = std::stoi(argv[1]), .may_shrink = true});
   std::optional<Field> field;
   if (getenv("LEAVES")) field.emplace(job);
   for (std::string change = "null";;) {

@@ -81,7 +81,7 @@ class DurableJob(Job):
     def __init__(self, folder: str, seed: int, disks: list[Disk], arguments: list[int], per_host: int) -> None:
         """Host n has disk n, or the only one."""
         self.disks = disks
-        copies, number, every, skips_alike = arguments
+        copies, number, every, skips_alike, is_harmed = arguments
         command = ["sh", "-c", f'exec {CLIENTS}/durable {copies} {number} "$DISK" {every}']
         super().__init__(
             folder,
@@ -92,6 +92,8 @@ class DurableJob(Job):
             command,
             loss=[0, 1, 5][seed % 3],
             ALIKE=[None, "1"][skips_alike],
+            SENNIT_MAY_START_FRESH=str(int(number == 0)),
+            SENNIT_MAY_LACK_DISKS=str(is_harmed),
         )
 
     def launch(self, host: int, **settings: str) -> None:
@@ -133,7 +135,7 @@ def jobs_on_disks(folder: str, seed: int, disks: list[Disk]) -> None:
             harms.append([disk.harm(dice, ["empty", "stale", "torn", "corrupt"]) for disk in disks[:count]])
             dice.shuffle(disks)
         os.mkdir(logs := f"{folder}/job-{number}")
-        arguments = [copies, number, dice.choice([1, 1, 5]), seed // 2 % 2]
+        arguments = [copies, number, dice.choice([1, 1, 5]), seed // 2 % 2, int(bool(harms and harms[-1]))]
         with DurableJob(logs, seed * 100 + number * 4, disks, arguments, dice.randint(1, 3)) as job:
             job.truth["ruined"] = bool(harms) and len(harms[-1]) > copies
             for _ in range(dice.randint(0, 2)):

@@ -152,6 +152,7 @@ class Churn {
       const Seat& seat = call.seats.emplace_back(epoch_, rank, placement(), first_size_, dropped());
       const NamedBuffers buffers{{"value", call.values[rank]}};
       const StartCollective start = call.collectives.starter(rank);
+      store_of(subject, rank).allow({.grow = 1, .shrink = 1});
       if (saves) call.procedures.push_back(std::make_unique<Save>(store_of(subject, rank), seat, start, buffers));
       if (!saves) call.procedures.push_back(std::make_unique<Restore>(store_of(subject, rank), seat, start, buffers));
     }

@@ -81,7 +81,7 @@ TEST(OnDisk, AJobMaySaveAfterAllRanksThatReadTheDiskWereReplaced) {
 
 TEST(OnDisk, OwnDisksMayComeBackInAnyOrderAndOneMayBeLost) {
   const ShellResult result = run(R"(job 001122 m@ save,flush; sennit checkpoint verify m?
-    job 221100 m@ restore; rm -r m1; job 3020 m@ restore; rm -r m0; job 23 m@ restore)");
+    job 221100 m@ restore; rm -r m1; job 3020 m@ restore; rm -r m0; SENNIT_MAY_LACK_DISKS=1 job 23 m@ restore)");
   expect_count(result, "in at least 2 of the folders", 1);
   expect_count(result, "restored 1 from disk", 10);
   expect_count(result, "restore has failed with data_lost: version 1", 2);
@@ -181,8 +181,9 @@ TEST(OnDisk, TheCommandKeepsTeamsApartHoweverTheirFoldersAreNamed) {
 }
 
 TEST(OnDisk, AStaleDiskDoesNotStandInForAnUnreadableOne) {
-  const ShellResult result = run(R"(job 01 m@ save,flush; job 12 m@ restore,save,flush >/dev/null
-    mv m1 kept; touch m1; job 01 m@ restore; job 012 m@ restore,save,flush)");
+  const ShellResult result =
+      run(R"(job 01 m@ save,flush; SENNIT_MAY_LACK_DISKS=1 job 12 m@ restore,save,flush >/dev/null
+    mv m1 kept; touch m1; job 01 m@ restore; SENNIT_MAY_LACK_DISKS=1 job 012 m@ restore,save,flush)");
   expect_count(result, "restore has failed with system", 2);
   expect_count(result, "restored 2 from disk", 3);
   expect_count(result, "save has failed", 0);
@@ -227,9 +228,9 @@ TEST(OnDisk, AFlushWithoutASaveChangesNoFile) {
 TEST(OnDisk, AFlushAfterARestoreMakesUpForLostAndDamagedFiles) {
   const ShellResult result = run(R"(for harm in 'rm -r m0' 'truncate -s 9 m0/*/*/part-?'; do
       rm -rf m?; job 012 m@ save; eval $harm; job 012 m@ restore,flush; sennit checkpoint verify m?
-      rm -r m1; job 012 m@ restore
+      rm -r m1; SENNIT_MAY_LACK_DISKS=1 job 012 m@ restore
     done
-    job 01 a save; job 01 a 'restore,!rm -r a,flush'; job 01 a restore)");
+    job 01 a save; SENNIT_MAY_LACK_DISKS=1 job 01 a 'restore,!rm -r a,flush'; job 01 a restore)");
   expect_count(result, "in at least 2 of the folders", 2);
   expect_count(result, "restored 1 from disk", 16);
 }
@@ -237,13 +238,13 @@ TEST(OnDisk, AFlushAfterARestoreMakesUpForLostAndDamagedFiles) {
 TEST(OnDisk, AFlushAfterARestoreCompletesACommitThatReachedOneDisk) {
   const ShellResult result = run(R"(job 01 m@ save; cp -r m1 old; job 01 m@ restore,save
     id=$(echo m1/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m1
-    job 01 m@ restore,flush; rm -r m0; job 01 m@ restore)");
+    job 01 m@ restore,flush; rm -r m0; SENNIT_MAY_LACK_DISKS=1 job 01 m@ restore)");
   expect_count(result, "restored 2 from disk", 4);
 }
 
 TEST(OnDisk, AReaderThatMendsADiskLeavesTheFolderToItsWriter) {
   const ShellResult result = run(R"(
-    { while [ ! -e read ]; do sleep 0.02; done; job 12 m@ restore,flush; rm read; } &
+    { while [ ! -e read ]; do sleep 0.02; done; SENNIT_MAY_LACK_DISKS=1 job 12 m@ restore,flush; rm read; } &
     job 01 m@ "save,flush,!touch read; while [ -e read ]; do sleep 0.02; done,save,flush"; wait $!
     sennit checkpoint verify m2; job 012 m@ restore,save,flush)");
   expect_count(result, "durable 2", 2);

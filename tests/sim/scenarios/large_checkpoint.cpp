@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "job/checkpoint/disk/roll_call.hpp"
 #include "job/checkpoint/disk/takeover.hpp"
 #include "job/checkpoint/disk/two_level_restore.hpp"
 #include "job/checkpoint/disk/write.hpp"
@@ -99,7 +100,11 @@ class LargeCheckpoint {
                   std::move(start)};
     };
     measure("takeover", [&](CheckpointRank& rank, StartCollective start) {
+      rank.store.allow({.start_fresh = 1});
       return std::make_shared<Takeover>(site_of(rank, std::move(start), 0), rank.store, NamedBuffers(), 1);
+    });
+    measure("roll_call", [&](CheckpointRank& rank, StartCollective start) {
+      return std::make_shared<RollCall>(site_of(rank, std::move(start), 0), false);
     });
     std::ranges::fill(calls, 0);
     measure("write", [&](CheckpointRank& rank, StartCollective start) {

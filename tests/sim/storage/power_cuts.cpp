@@ -27,6 +27,7 @@ struct SimulatedJob {
   std::vector<unsigned> machines;  ///< For each rank.
   std::uint32_t epoch = 0;
   std::vector<std::shared_ptr<Actor>> members{};
+  bool lacks_machines = false;
   bool has_rival = false;  ///< Whether it has ever run beside another.
 };
 
@@ -50,8 +51,9 @@ class PowerCuts {
     if (is_lost_) return;
     if (checker_.promised() == before) throw Violation("disk-stuck", "a job without faults has made nothing durable");
     for (ModelDisk& disk : disks_) {
-      if (const std::vector<std::string> names = disk.list(kFolder); names.size() != 3)
-        throw Violation("disk-litter", "a disk is left with {} names, and not a claim, a version and its mark",
+      if (const std::vector<std::string> names = disk.list(kFolder); names.size() != 5)
+        throw Violation("disk-litter",
+                        "a disk is left with {} names, and not a claim, a roll, a token, a version and its mark",
                         names.size());
     }
   }
@@ -71,12 +73,17 @@ class PowerCuts {
         new StoringProcess{disk_of(machine), Store(test::newcomer(told), {}, 1), Folder(kFolder)});
   }
 
-  /// Every job has every machine, but with any number of ranks, and in any order.
+  /// A job has any number of ranks on each of its machines, in any order.
   void start_job(bool is_last = false) {
     auto job = std::make_shared<SimulatedJob>();
     job->machines.resize(machines_);
     std::iota(job->machines.begin(), job->machines.end(), 0);
-    for (std::uint64_t more = random_.below(4); more > 0; --more) job->machines.push_back(random_.below(machines_));
+    while (roams_ && !is_last && job->machines.size() > 1 && random_.chance(0.5))
+      job->machines.erase(job->machines.begin() + static_cast<std::ptrdiff_t>(random_.below(job->machines.size())));
+    const std::size_t machines = job->machines.size();
+    job->lacks_machines = machines < machines_;
+    for (std::uint64_t more = random_.below(4); more > 0; --more)
+      job->machines.push_back(job->machines[random_.below(machines)]);
     for (std::size_t rank = job->machines.size(); rank > 1; --rank)
       std::swap(job->machines[rank - 1], job->machines[random_.below(rank)]);
     for (const auto& other : jobs_) other->has_rival = job->has_rival = true;
@@ -91,6 +98,11 @@ class PowerCuts {
     const std::shared_ptr<StoringEpoch> epoch(
         new StoringEpoch{checker_, result.marks, test::LooseStep(processes.size()),
                          1 + random_.below(1'000'000'000'000), 3, random_.chance(0.3)});
+    // The user gives each word only where it is true.
+    epoch->allowed = {.start_fresh = checker_.promised() == 0 && !job.lacks_machines,
+                      .lack_disks = !damaged_.empty(),
+                      .grow = 1,
+                      .shrink = 1};
     epoch->on_refusal = [this, &job, number = job.epoch, is_last](const Error& error) {
       if (number == job.epoch) judge(job, error, is_last);  // Ranks that were written off are owed no success.
     };
@@ -111,6 +123,7 @@ class PowerCuts {
   void judge(const SimulatedJob& job, const Error& error, bool is_last) {
     say(error.what());
     const bool is_loss = error.code() == Errc::data_lost;
+    if (job.lacks_machines) return;  // It is owed no success, and must only never be given an older version.
     if (is_loss && damaged_.size() > std::min<std::size_t>(copies_, disks_.size() - 1)) {
       ++result.marks.disk_losses_reported;
       is_lost_ = true;
@@ -172,7 +185,7 @@ class PowerCuts {
       say("the power fails");
       for (ModelDisk& disk : disks_) result.marks.unsynced_changes_lost += disk.cut_power(random_);
     }
-    if (checker_.promised() != 0 && random_.chance(0.25)) damage();
+    if (!roams_ && checker_.promised() != 0 && random_.chance(0.25)) damage();
     failing_ = random_.chance(0.15) ? 0.02 : 0;
     start_job();
   }
@@ -245,6 +258,8 @@ class PowerCuts {
   const unsigned machines_ = 1 + random_.below(4);
   const int copies_ = static_cast<int>(random_.below(3));
   std::deque<ModelDisk> disks_ = std::deque<ModelDisk>(random_.chance(0.4) ? 1 : machines_);
+  /// Whether jobs may lack machines. No disk is damaged then, so none may go on with too few.
+  const bool roams_ = disks_.size() > 1 && random_.chance(0.4);
   DurabilityChecker checker_;
 
   std::vector<std::shared_ptr<SimulatedJob>> jobs_;

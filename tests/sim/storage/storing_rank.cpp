@@ -22,6 +22,7 @@ std::vector<std::uint64_t> data_of(DurabilityChecker::State state, int part) {
 
 StoringRank::StoringRank(std::shared_ptr<StoringEpoch> epoch, std::shared_ptr<StoringProcess> process, Seat seat)
     : epoch_(std::move(epoch)), process_(std::move(process)), seat_(std::move(seat)) {
+  process_->store.allow(epoch_->allowed);
   call_.emplace<TwoLevelRestore>(site(), process_->store, buffers_);
 }
 
@@ -85,6 +86,11 @@ void StoringRank::check_parts(const Restored& restored) {
 
 void StoringRank::ended(const Takeover& takeover) {
   if (takeover.refusal()) return void(call_.emplace<std::monostate>());
+  call_.emplace<RollCall>(site(), epoch_->allowed.lack_disks != 0);
+}
+
+void StoringRank::ended(const RollCall& call) {
+  if (call.refusal()) return void(call_.emplace<std::monostate>());
   state_ = epoch_->states.at(0);
   if (state_ == 0 || !epoch_->writes_what_it_restores) return save_next();
   call_.emplace<Write>(site(), process_->store.committed());

@@ -4,6 +4,7 @@
 #include <set>
 #include <variant>
 
+#include "job/checkpoint/disk/roll_call.hpp"
 #include "job/checkpoint/disk/takeover.hpp"
 #include "job/checkpoint/disk/two_level_restore.hpp"
 #include "job/checkpoint/disk/write.hpp"
@@ -31,6 +32,7 @@ struct StoringEpoch {
   std::uint64_t wall_time_ns;
   unsigned saves;
   bool writes_what_it_restores;
+  checkpoint::Allowed allowed{};
   /// Is told of each refusal, and throws `Violation` unless the faults so far explain it.
   std::function<void(const Error&)> on_refusal{};
   std::function<void()> on_durable{};
@@ -53,6 +55,7 @@ class StoringRank {
  private:
   void ended(const checkpoint::TwoLevelRestore& restore);
   void ended(const checkpoint::Takeover& takeover);
+  void ended(const checkpoint::RollCall& call);
   void ended(const checkpoint::Save& save);
   void ended(const checkpoint::Write& write);
   void check_parts(const Restored& restored);
@@ -67,7 +70,8 @@ class StoringRank {
   const NamedBuffers buffers_{{"state", state_}, {"data", data_}};
   unsigned saves_begun_ = 0;
   bool has_announced_ = false;  ///< Whether the checker has heard that the present write is durable.
-  std::variant<std::monostate, checkpoint::TwoLevelRestore, checkpoint::Takeover, checkpoint::Save, checkpoint::Write>
+  std::variant<std::monostate, checkpoint::TwoLevelRestore, checkpoint::Takeover, checkpoint::RollCall,
+               checkpoint::Save, checkpoint::Write>
       call_;
 };
 

@@ -38,6 +38,7 @@ void CheckpointingApplication::begin_epoch(const membership::View& view, std::ui
   saves_begun_ = 0;
   computes_until_ = {};
   if (!store_.committed().copies.empty() && world_.random.chance(job_.corruption)) corrupt_a_copy();
+  store_.allow({.grow = 1, .shrink = 1});
   if (!Random(mix(program_.seed) + view.epoch).chance(kSavesWithoutRestoring))
     restore_.emplace(store_, *seat_, start_, buffers_);
 }

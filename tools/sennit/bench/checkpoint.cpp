@@ -96,7 +96,7 @@ Row measure_on_disk(Job& job, std::size_t size, std::size_t rounds, const std::s
   HugeVector<std::uint64_t> state(size / sizeof(std::uint64_t)), restored;
   std::vector<double> writes, saves;
   std::filesystem::create_directories(folder);
-  for (Checkpoint checkpoint(job, {.folder = folder}); saves.size() < kFirstSaves + rounds;) {
+  for (Checkpoint checkpoint(job, {.folder = folder, .may_start_fresh = true}); saves.size() < kFirstSaves + rounds;) {
     std::iota(state.begin(), state.end(), saves.size() << 48 | std::uint64_t(job.rank()) << 32);
     const std::filesystem::path plain = folder / std::to_string(job.rank());
     writes.push_back(milliseconds_for(job, [&] { write_and_sync(plain, std::as_bytes(std::span(state))); }));

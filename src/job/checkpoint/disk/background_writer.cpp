@@ -14,13 +14,13 @@ void BackgroundWriter::change(Change change) {
   changed_.notify_all();
 }
 
-BackgroundWriter::BackgroundWriter(Path named, Folder folder, Seat seat, Group group, Report report, Tell tell_lenders)
+BackgroundWriter::BackgroundWriter(Path named, Folder folder, Seat seat, Group group, bool may_lack_disks, Hooks hooks)
     : named_(std::move(named)),
       folder_(std::move(folder)),
       seat_(std::move(seat)),
       group_(std::move(group)),
-      report_(std::move(report)),
-      tell_lenders_(std::move(tell_lenders)) {
+      may_lack_disks_(may_lack_disks),
+      hooks_(std::move(hooks)) {
   try {
     thread_ = start_library_thread("sennit-disk", [this] {
       run();
@@ -53,12 +53,13 @@ void BackgroundWriter::release_written() {
 
 void BackgroundWriter::await(const std::uint64_t& reached, const OnWait& on_wait) {
   std::unique_lock lock(mutex_);
-  while (!changed_.wait_for(lock, kOnWaitPeriod, [&] { return reached == offered_ || breakdown_; })) {
+  while (
+      !changed_.wait_for(lock, kOnWaitPeriod, [&] { return (reached == offered_ && !is_starting_) || breakdown_; })) {
     lock.unlock();
     InOnWait::call(on_wait);
     lock.lock();
   }
-  if (reached != offered_) std::rethrow_exception(breakdown_);
+  if (reached != offered_ || is_starting_) std::rethrow_exception(breakdown_);
 }
 
 std::optional<Error> BackgroundWriter::await_last_offer(const OnWait& on_wait) {
@@ -75,6 +76,8 @@ void BackgroundWriter::abandon() {
 }
 
 void BackgroundWriter::run() try {
+  call_roll();
+  change([this] { is_starting_ = false; });
   while (const std::uint64_t number = choose()) {
     std::unique_lock lock(mutex_);
     const Version& version = offers_.at(number);
@@ -110,19 +113,49 @@ std::uint64_t BackgroundWriter::choose() {
   return taken_ = chosen;
 }
 
-void BackgroundWriter::write(std::uint64_t number, const Version& version) {
+Site BackgroundWriter::site_with(FileSystem& files) {
+  const auto run = [this](const Collective& collective) { group_.run(collective); };
+  return {files, folder_, seat_, run, {}, {}, hooks_.tell_lenders};
+}
+
+std::optional<Error> BackgroundWriter::call_roll() {
+  if (has_roll_) return std::nullopt;
+  const OnWait unless_abandoned = [this] {
+    if (abandoned_.stop_requested()) throw Error(Errc::canceled, "the checkpoint's writer was given up");
+  };
   KernelFileSystem files(named_, abandoned_.get_token());
-  Write write(
-      {files, folder_, seat_, [this](const Collective& collective) { group_.run(collective); }, {}, {}, tell_lenders_},
-      version, std::launch::async | std::launch::deferred);
+  RollCall call(site_with(files), may_lack_disks_, [&](bool waits, const auto& use) {
+    if (hooks_.each_lender) hooks_.each_lender(waits && !std::exchange(has_waited_, true), unless_abandoned, use);
+  });
+  while (!call.done()) call.advance();
+  // No write may follow a roll that the next epoch would not know of.
+  change([&] {
+    unless_abandoned();
+    hooks_.report_folder(folder_);
+  });
+  has_roll_ = !call.refusal();
+  return call.refusal();
+}
+
+void BackgroundWriter::decide(std::uint64_t number, const std::optional<Error>& refusal) {
+  change([&] {
+    if (!abandoned_.stop_requested()) {
+      hooks_.report_folder(folder_);
+      hooks_.report_write(refusal);
+    }
+    refusal_ = refusal;
+    decided_ = number;
+  });
+}
+
+void BackgroundWriter::write(std::uint64_t number, const Version& version) {
+  if (const std::optional<Error> refusal = call_roll()) return decide(number, refusal);
+  KernelFileSystem files(named_, abandoned_.get_token());
+  Write write(site_with(files), version, std::launch::async | std::launch::deferred);
   do {
     write.advance();
   } while (!write.done() && !write.is_durable());
-  change([&] {
-    if (!abandoned_.stop_requested()) report_(folder_, write.refusal());
-    refusal_ = write.refusal();
-    decided_ = number;
-  });
+  decide(number, write.refusal());
   while (!write.done()) write.advance();
 }
 

@@ -9,8 +9,9 @@
 namespace sennit::checkpoint {
 namespace {
 
-constexpr std::array kRecalled{&Folder::job,          &Folder::latest_job, &Folder::base_job,
-                               &Folder::base_version, &Folder::writes,     &Folder::durable};
+constexpr std::array kRecalled{&Folder::job,        &Folder::latest_job, &Folder::base_job,    &Folder::base_version,
+                               &Folder::writes,     &Folder::durable,    &Folder::is_admitted, &Folder::rolls_met,
+                               &Folder::roll_epoch, &Folder::roll_write};
 constexpr std::array kFields{&WriteId::job, &WriteId::epoch, &WriteId::write, &WriteId::version, &WriteId::parts};
 
 }  // namespace
@@ -75,12 +76,12 @@ void DiskSteps::for_each_borrowed(const std::function<void(ReadableFiles&, std::
   disk_ = site_.seat.rank;
 }
 
-std::string DiskSteps::failure_to(std::string_view what) const {
-  const std::size_t disk = (failure_ >> 32) - 1, ranks = site_.seat.placement.size();
+std::string DiskSteps::failure_to(std::string_view what, std::uint64_t failure) const {
+  const std::size_t disk = (failure >> 32) - 1, ranks = site_.seat.placement.size();
   const std::string who = disk >= ranks && disk - ranks < borrowed().size()
                               ? "the job's process at " + borrowed()[disk - ranks].address().to_string()
                               : fmt::format("rank {}", disk);
-  return fmt::format("{} cannot {} {}: {}", who, what, site_.folder.path.string(), cause_of(failure_code()));
+  return fmt::format("{} cannot {} {}: {}", who, what, site_.folder.path.string(), cause_of(code_of(failure)));
 }
 
 void DiskSteps::make_folders(const Path& path) const {

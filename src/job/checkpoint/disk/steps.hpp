@@ -90,9 +90,11 @@ class DiskSteps {
   /// failure is noted under that number.
   void for_each_borrowed(const std::function<void(ReadableFiles&, std::size_t)>& use);
   std::span<BorrowedDisk> borrowed() const { return site_.borrow ? site_.borrow().disks : std::span<BorrowedDisk>(); }
-  int failure_code() const { return static_cast<int>(failure_ & INT32_MAX); }
+  static int code_of(std::uint64_t failure) { return static_cast<int>(failure & INT32_MAX); }
+  int failure_code() const { return code_of(failure_); }
   /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
-  std::string failure_to(std::string_view what) const;
+  std::string failure_to(std::string_view what) const { return failure_to(what, failure_); }
+  std::string failure_to(std::string_view what, std::uint64_t failure) const;
   /// Makes a folder, and those above it.
   void make_folders(const Path& path) const;
   void sync_folders_above() const;
@@ -106,7 +108,7 @@ class DiskSteps {
   Step next_;
   std::uint64_t disk_ = site_.seat.rank;  ///< The number of the disk that is in use.
   struct {
-    std::array<std::uint64_t, 6> fields{};
+    std::array<std::uint64_t, 10> fields{};
     Bid ancestry;
     WriteId met;
     std::uint64_t met_hash = 0;  ///< It shows whether the largest fields of `met` are those of one write.

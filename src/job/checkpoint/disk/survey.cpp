@@ -7,15 +7,14 @@
 namespace sennit::checkpoint {
 namespace {
 
-/// A job needs no right to list the user's folder. Without that, it asks for the further teams' signs by name.
-std::vector<std::string> names_beside(ReadableFiles& files, const Folder::Teams& teams) try {
-  return files.list(teams.named);
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::permission_denied) throw;
-  std::vector<std::string> signs;
-  for (std::uint64_t team = teams.count; files.open(teams.named / sign_of_team(team)); ++team)
-    signs.push_back(sign_of_team(team));
-  return signs;
+/// For a job that has no right to list the user's folder. Each team up to the first that has no folder is assumed.
+std::vector<std::string> guess_names_beside(ReadableFiles& files, const Folder& folder) {
+  std::vector<std::string> names{sign_of_checkpoint(folder.named, folder.path).filename()};
+  if (!folder.teams) return names;
+  for (std::uint64_t team = 1;
+       team < folder.teams->count || !files.list(folder.named / folder_name_of_team(team)).empty(); ++team)
+    names.push_back(folder_name_of_team(team));
+  return names;
 }
 
 bool may_have_version(ReadableFiles& files, const Path& folder) try {
@@ -31,50 +30,50 @@ bool has_lost_folders(ReadableFiles& files, const Folder& folder, std::span<cons
   return std::ranges::none_of(files.list(folder.path.parent_path()), is_checkpoints_folder);
 }
 
-/// The last team beyond the job's own that has left its sign, unless it is seen to have no version of this checkpoint.
-/// Otherwise 0.
-std::uint64_t last_team_in(ReadableFiles& files, const Folder::Teams& teams, const Path& checkpoint,
-                           std::span<const std::string> names) {
-  std::uint64_t last = 0;
-  for (const std::string& name : names) {
-    const std::uint64_t team = team_of_sign(name).value_or(0);
-    if (team >= teams.count && may_have_version(files, teams.named / folder_name_of_team(team) / checkpoint))
-      last = std::max(last, team);
+/// One more than the last team but `own` that may have a version of this checkpoint there, or else `known`.
+std::uint64_t other_teams_in(ReadableFiles& files, const Folder& folder, std::span<const std::string> names,
+                             std::uint64_t own, std::uint64_t known) {
+  std::set<std::uint64_t, std::greater<>> teams{0};
+  for (const std::string& name : names) teams.insert(team_of_folder(name).value_or(0));
+  for (const std::uint64_t team : teams) {
+    if (team < known) break;
+    const Path above = team == 0 ? folder.named : folder.named / folder_name_of_team(team);
+    if (team != own && may_have_version(files, above / folder.path.filename())) return team + 1;
   }
-  return last;
+  return known;
 }
 
 }  // namespace
 
+void Survey::look_beside(ReadableFiles& files, const Listing& own, const std::function<bool()>& is_lost) {
+  const Folder& folder = site_.folder;
+  const std::optional<std::vector<std::string>> listed = names_beside(files, folder);
+  const std::vector<std::string> names = listed ? *listed : guess_names_beside(files, folder);
+  first_vote_.has_sign |= std::ranges::count(names, sign_of_checkpoint(folder.named, folder.path).filename().string());
+  if (!folder.teams) return;
+  first_vote_.other_teams = other_teams_in(files, folder, names, folder.teams->own, first_vote_.other_teams);
+  first_vote_.has_bare_sign |= own.entries.empty() && has_lost_folders(files, folder, names) && !is_lost();
+}
+
 void Survey::list() {
   const std::size_t ranks = site_.seat.placement.size();
-  findings_.resize(ranks + borrowed().size());
-  std::uint64_t last_team = 0;
-  bool has_bare_sign = false;
   const auto add = [&](ReadableFiles& files, std::size_t disk) {
     const auto is_lost = [&] { return disk >= ranks && borrowed()[disk - ranks].is_lost(); };
-    findings_[disk] = kUnreadable;
     attempt([&] {
       const Listing own(files, site_.folder.path);
       listing_.add(own);
-      latest_on_[disk] = own.latest_committed();
-      if (const auto& teams = site_.folder.teams) {
-        const std::vector<std::string> names = names_beside(files, *teams);
-        last_team = std::max(last_team, last_team_in(files, *teams, site_.folder.path.filename(), names));
-        has_bare_sign |= own.entries.empty() && has_lost_folders(files, site_.folder, names) && !is_lost();
-      }
-      findings_[disk] = is_lost() ? kLost : kEmpty;
+      listed_.insert(disk);
+      look_beside(files, own, is_lost);
+      first_vote_.has_lost_lender |= is_lost();
     });
   };
   add(site_.files, site_.seat.rank);
+  first_vote_.own_failure = failure_;
   for_each_borrowed(add);
-  first_vote_ = {failure_,
-                 listing_.later_format,
-                 std::max(listing_.latest_job(), site_.folder.latest_job),
-                 site_.borrow ? site_.borrow().absent : 0,
-                 std::ranges::count(findings_, kLost) != 0,
-                 last_team,
-                 has_bare_sign};
+  first_vote_.failure = failure_;
+  first_vote_.later_format = listing_.later_format;
+  first_vote_.latest_job = std::max(listing_.latest_job(), site_.folder.latest_job);
+  first_vote_.absent = site_.borrow ? site_.borrow().absent : 0;
   after_largest(first_vote_, [this] {
     require_of_peers(latest_job() <= kMostJob);
     after_greatest(listing_.latest_committed(), latest_, [this] { latest_ ? read_record() : judge(); });
@@ -85,7 +84,7 @@ void Survey::read_record() {
   std::optional<Ancestry> record;
   bool is_damaged = false;
   const auto read = [&](ReadableFiles& files, std::size_t disk) {
-    if (!record && latest_on_.contains(disk))
+    if (!record && listed_.contains(disk))
       attempt([&] { record = Ancestry::read(files, site_.folder.path, latest_, &is_damaged); });
   };
   failure_ = 0;
@@ -107,54 +106,19 @@ void Survey::judge() {
   after_largest(last_vote_, [this] {
     site_.folder.latest_job = first_vote_.latest_job;
     if (is_replaceable()) site_.folder.met = std::max(site_.folder.met, latest_);
-    if (first_vote_.failure != 0 || lacks_record() || lacks_machines()) compare_disks();
+    failure_ = lacks_record() ? record_vote_.failure : first_vote_.own_failure;
   });
-}
-
-void Survey::compare_disks() {
-  failure_ = lacks_record() ? record_vote_.failure : first_vote_.failure;
-  for (const auto& [disk, id] : latest_on_) {
-    if (id) findings_[disk] = id.job == latest_.job && id.epoch == latest_.epoch ? kCurrent : kStale;
-  }
-  after({Collective::Kind::all_reduce, findings_, findings_, ReduceOp::max}, [this] {
-    // The team writes no version to a borrowed disk, so one that it can spare is in nobody's way.
-    const auto own = std::span(findings_).first(site_.seat.placement.size());
-    if (std::ranges::count(own, kUnreadable) == 0 && can_spare_unreadable()) failure_ = 0;
-  });
-}
-
-std::size_t Survey::machines_with(std::optional<Finding> finding) const {
-  const Placement& placement = site_.seat.placement;
-  const auto counts = [&](std::uint8_t each) { return !finding || each == *finding; };
-  std::vector<Rank> machines;  // One rank of each.
-  for (Rank rank = 0; rank < placement.size(); ++rank) {
-    const auto is_beside = [&](Rank other) { return placement.share_machine(rank, other); };
-    if (counts(findings_[rank]) && std::ranges::none_of(machines, is_beside)) machines.push_back(rank);
-  }
-  return machines.size() + std::ranges::count_if(std::span(findings_).subspan(placement.size()), counts);
-}
-
-bool Survey::can_spare(std::size_t surveyed, std::size_t absent) const {
-  const std::size_t count = surveyed + absent;
-  return std::cmp_less_equal(count, site_.seat.placement.protection().machines) &&
-         2 * count < machines_with(std::nullopt) + absent;
-}
-
-bool Survey::may_be_outdated() const {
-  return lacks_machines() && !can_spare(machines_with(kUnreadable) + machines_with(kLost), first_vote_.absent) &&
-         machines_with(kStale) != 0 && std::cmp_less_equal(machines_with(kCurrent), site_.seat.placement.copies()) &&
-         std::cmp_less(std::ranges::count(findings_, kCurrent), latest_.parts);
 }
 
 std::optional<Error> Survey::conflict() const {
   if (site_.folder.job != 0) return std::nullopt;
-  if (const auto& teams = site_.folder.teams; teams && first_vote_.last_team >= teams->count) {
+  if (const auto& teams = site_.folder.teams; teams && !teams->redo_lost_work && other_teams() > teams->count) {
     return Error(
         Errc::invalid_argument,
         fmt::format("{} has the work of {} teams, and this job has ranks for only {}: start it with enough for "
-                    "all, or to go on without the others' work, remove the empty file {} and those with higher "
-                    "numbers there, on every machine",
-                    teams->named.string(), first_vote_.last_team + 1, teams->count, sign_of_team(teams->count)));
+                    "all, or if its teams redo the work of lost ones, join with `teams_redo_lost_work`; to give "
+                    "that work up, move the folder {} and those with higher numbers away, on every machine",
+                    site_.folder.named.string(), other_teams(), teams->count, folder_name_of_team(teams->count)));
   }
   if (last_vote_.forked_version == 0) return std::nullopt;
   if (!has_record() && record_vote_.is_damaged != 0) {
@@ -180,6 +144,11 @@ std::optional<Error> Survey::obstacle() const {
   }
   if (failure_ != 0) return Error(Errc::system, failure_to("read the checkpoint's folder"));
   return std::nullopt;
+}
+
+std::optional<std::string> Survey::unreadable() const {
+  if (first_vote_.failure == 0) return std::nullopt;
+  return failure_to("read the checkpoint's folder", first_vote_.failure);
 }
 
 }  // namespace sennit::checkpoint

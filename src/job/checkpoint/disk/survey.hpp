@@ -22,17 +22,21 @@ class Survey final : public DiskSteps {
   const Ancestry& ancestry() const { return ancestry_; }
   /// Whether a disk has this team's sign, but has lost all that the team wrote there.
   bool has_bare_sign() const { return first_vote_.has_bare_sign != 0; }
-  /// Why `latest` may not be the latest, if a later release has written to the folder or a disk cannot be read.
+  /// Whether a record may exist, and none could be read.
+  bool lacks_record() const { return !has_record() && record_vote_.failure != 0; }
+  /// Whether a disk has, or may have, this checkpoint's sign.
+  bool has_sign() const { return first_vote_.has_sign != 0; }
+  /// Whether another team has a version of this checkpoint.
+  bool has_other_team() const { return first_vote_.other_teams != 0; }
+  /// One more than the number of the last such team, or 0.
+  std::uint64_t other_teams() const { return first_vote_.other_teams; }
+  /// Why the job cannot use the folder: a later release has written to it, or the record or a rank's own disk cannot be
+  /// read.
   std::optional<Error> obstacle() const;
-  /// Whether the disks that cannot be read may count as lost: they are those of at most `copies` machines, and of fewer
-  /// than half. Otherwise those that can be read may all have sat out a later job.
-  bool can_spare_unreadable() const { return !lacks_record() && can_spare(machines_with(kUnreadable), 0); }
+  /// The failure to read some disk, in words, if there was one. That may be a borrowed disk.
+  std::optional<std::string> unreadable() const;
   /// Whether the job has lost a machine, or has a spare that has not come.
   bool lacks_machines() const { return first_vote_.absent != 0 || first_vote_.has_lost_lender != 0; }
-  /// Whether the work may have passed to those: they are too many to count as lost, it is seen to have left one disk
-  /// behind, and the machines that know the epoch of `latest` are so few that a job could have outlived them all. That
-  /// needs a writer of `latest` beyond the ranks that those have.
-  bool may_be_outdated() const;
   /// A new job's refusal to leave saved work behind: a version from which `latest` does not stem, or a team for which
   /// the job has no ranks.
   std::optional<Error> conflict() const;
@@ -41,21 +45,14 @@ class Survey final : public DiskSteps {
   const Listing& listing() const { return listing_; }
 
  private:
-  /// A disk is *current* if it commits any write of the epoch of `latest`, and *stale* if only earlier ones.
-  enum Finding : std::uint8_t { kEmpty, kStale, kCurrent, kUnreadable, kLost };
-
-  std::size_t machines_with(std::optional<Finding> finding) const;
-  bool can_spare(std::size_t surveyed, std::size_t absent) const;
-  /// Whether a record may exist, and none could be read.
-  bool lacks_record() const { return !has_record() && record_vote_.failure != 0; }
   void list();
-  void compare_disks();
+  void look_beside(ReadableFiles& files, const Listing& own, const std::function<bool()>& is_lost);
   void read_record();
   void judge();
 
   struct {
-    std::uint64_t failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0, last_team = 0;
-    std::uint64_t has_bare_sign = 0;
+    std::uint64_t own_failure = 0, failure = 0, later_format = 0, latest_job = 0, absent = 0, has_lost_lender = 0;
+    std::uint64_t other_teams = 0, has_sign = 0, has_bare_sign = 0;
   } first_vote_;
   struct {
     std::uint64_t has_record = 0, is_damaged = 0, failure = 0;
@@ -68,8 +65,7 @@ class Survey final : public DiskSteps {
   Listing listing_;
   WriteId latest_;
   Ancestry ancestry_;
-  std::map<std::size_t, WriteId> latest_on_;  ///< For each disk that this rank has listed.
-  std::vector<std::uint8_t> findings_;        ///< For each rank's disk, and then each borrowed one.
+  std::set<std::size_t> listed_;  ///< The disks that this rank could list.
 };
 
 }  // namespace sennit::checkpoint

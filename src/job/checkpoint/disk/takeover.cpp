@@ -19,11 +19,20 @@ Takeover::Takeover(Site site, Store& store, NamedBuffers buffers, std::uint64_t 
       number_(site_.seat.rank == 0 ? wall_time_ns : 0) {}
 
 void Takeover::look() {
-  if (site_.folder.job == 0) after_all_of(before_, [this, known = site_.folder.latest_job] { choose_number(known); });
+  if (site_.folder.job != 0) return;
+  after_all_of(before_, [this, known = site_.folder.latest_job] { admit(known); });
+}
+
+void Takeover::admit(std::uint64_t known_job) {
+  if (refuse_if_taken(before_)) return;
+  if (before_.latest()) return choose_number(known_job);  // The job's restore has met it.
+  after_all_of(admission_.emplace(site_, before_, store_, opening_.allowed()), [this, known_job] {
+    refusal_ = admission_->refusal();
+    if (!refusal_) choose_number(known_job);
+  });
 }
 
 void Takeover::choose_number(std::uint64_t known_job) {
-  if (refuse_if_taken(before_)) return;
   if (yields_ && before_.latest_job() > known_job) return refuse_for_rival();
   after_largest(number_, [this] { note_number(); });
 }

@@ -5,7 +5,7 @@
 // start from it, or the other sees this claim, and calls nothing durable any more.
 #pragma once
 
-#include "job/checkpoint/disk/survey.hpp"
+#include "job/checkpoint/disk/admission.hpp"
 
 namespace sennit::checkpoint {
 
@@ -24,6 +24,7 @@ class Takeover final : public DiskSteps {
 
  private:
   void look();
+  void admit(std::uint64_t known_job);
   void choose_number(std::uint64_t known_job);
   void note_number();
   void claim();
@@ -37,6 +38,7 @@ class Takeover final : public DiskSteps {
   const Store& store_;
   OpeningOnly opening_;
   Survey before_{site_}, after_{site_};
+  std::optional<Admission> admission_;
   Ancestry ancestry_;
   WriteId interrupted_;
   std::uint64_t number_;

@@ -21,6 +21,7 @@ TwoLevelRestore::TwoLevelRestore(Site site, Store& store, NamedBuffers buffers)
 void TwoLevelRestore::survey(Step next) { after_all_of(survey_.emplace(site_), std::move(next)); }
 
 void TwoLevelRestore::try_memory() {
+  if (site_.folder.is_admitted != 0) store_.ledger().note_admitted(site_.folder.named);  // For a replacement.
   after_all_of(from_memory_, [this] {
     const std::optional<Error>& refusal = from_memory_.refusal();
     if (refusal ? refusal->code() == Errc::data_lost : !from_memory_.restored()) {
@@ -38,15 +39,7 @@ void TwoLevelRestore::try_disk() {
     ancestry_ = survey_->ancestry();
   const WriteId& latest = sought_ = std::max(sought_, survey_->latest());
   if (const std::optional<Error> obstacle = survey_->obstacle()) {
-    if (!latest || obstacle->code() != Errc::system) return void(refusal_ = obstacle);
-    if (!survey_->can_spare_unreadable()) {
-      return void(refusal_.emplace(
-          Errc::system,
-          fmt::format("{}; it may hold a later version than {}: mend that disk, or to go on without what it "
-                      "holds, replace it or leave its machine out",
-                      obstacle->what(), latest.version)));
-    }
-    if (site_.seat.rank == 0) warnings_.emplace_back(obstacle->what());
+    if (!latest || obstacle->code() != Errc::system || survey_->lacks_record()) return void(refusal_ = obstacle);
   }
   if (const std::optional<Error> conflict = survey_->conflict()) return void(refusal_ = conflict);
   if (folder.job != 0 && latest.job > folder.job) {
@@ -64,9 +57,17 @@ void TwoLevelRestore::try_disk() {
             "empty file {} on every machine",
             folder.path.string(), folder.sign().string())));
   }
-  if (!latest) return void(refusal_ = from_memory_.refusal());
-  if (!survey_->is_replaceable() && survey_->may_be_outdated()) return ask_absent("may not be the latest");
-  after_all_of(load_.emplace(site_, store_, latest), [this] { after_load(); });
+  if (!latest && from_memory_.refusal()) return void(refusal_ = from_memory_.refusal());
+  if (site_.examine) return load();
+  after_all_of(admission_.emplace(site_, *survey_, store_, opening_.allowed()), [this] {
+    if (!admission_->refusal()) return load();
+    if (!survey_->lacks_machines() || !await_absent()) refusal_ = admission_->refusal();
+  });
+}
+
+void TwoLevelRestore::load() {
+  if (site_.seat.rank == 0 && survey_->unreadable()) warnings_.push_back(survey_->unreadable().value_or(""));
+  if (sought_) after_all_of(load_.emplace(site_, store_, sought_), [this] { after_load(); });
 }
 
 void TwoLevelRestore::refuse_for_loss(std::string_view cause) {
@@ -74,16 +75,21 @@ void TwoLevelRestore::refuse_for_loss(std::string_view cause) {
   if (!refusal_) refusal_.emplace(Errc::data_lost, fmt::format("{} is lost in memory, and {}", store_.title(), cause));
 }
 
-void TwoLevelRestore::ask_absent(std::string_view finding) {
-  if (!std::exchange(has_waited_, true)) {
-    site_.await_absent();
-    return survey([this] { try_disk(); });
-  }
-  refusal_.emplace(Errc::system,
-                   fmt::format("version {} of {} in {} {}, and the job cannot read the disks of the machines that it "
-                               "lacks, which have failed or are spares that have not come: start those, or to go on "
-                               "without what they hold, start a job that has no ranks for them",
-                               sought_.version, store_.title(), site_.folder.path.string(), finding));
+bool TwoLevelRestore::await_absent() {
+  if (std::exchange(has_waited_, true)) return false;
+  site_.await_absent();
+  survey([this] { try_disk(); });
+  return true;
+}
+
+void TwoLevelRestore::ask_absent() {
+  if (await_absent()) return;
+  refusal_.emplace(
+      Errc::system,
+      fmt::format("version {} of {} in {} is not whole, and the job cannot read the disks of the machines that it "
+                  "lacks, which have failed or are spares that have not come: start those, or to go on "
+                  "without what they hold, start a job that has no ranks for them",
+                  sought_.version, store_.title(), site_.folder.path.string()));
 }
 
 void TwoLevelRestore::meet() {
@@ -101,7 +107,7 @@ void TwoLevelRestore::after_load() {
     return survey([this, was_met = survey_->is_replaceable() && survey_->latest() == sought_] {
       if (survey_->latest() > load_->id()) return try_disk();
       const bool is_unseen = !was_met && survey_->lacks_machines() && load_->refusal()->code() == Errc::data_lost;
-      if (is_unseen && !(has_waited_ && load_->has_met_damage())) return ask_absent("is not whole");
+      if (is_unseen && !(has_waited_ && load_->has_met_damage())) return ask_absent();
       refusal_ = survey_->obstacle() ? survey_->obstacle() : load_->refusal();
       if (refusal_->code() == Errc::data_lost) meet();
     });

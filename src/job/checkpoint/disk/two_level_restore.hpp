@@ -1,8 +1,8 @@
 // Restores from memory if that has a complete version, and otherwise the latest that is committed on any disk.
 #pragma once
 
+#include "job/checkpoint/disk/admission.hpp"
 #include "job/checkpoint/disk/load.hpp"
-#include "job/checkpoint/disk/survey.hpp"
 #include "job/checkpoint/restore.hpp"
 
 namespace sennit::checkpoint {
@@ -19,6 +19,8 @@ class TwoLevelRestore final : public DiskSteps {
   std::size_t corrupt_copies() const { return from_memory_.corrupt_copies(); }
   /// The version that it has looked for on the disks, if any.
   const WriteId& sought() const { return sought_; }
+  /// As in `Survey`, or 0 if it has needed no disk.
+  std::uint64_t other_teams() const { return survey_ ? survey_->other_teams() : 0; }
   /// What is worth a line in this rank's log, though the restore has succeeded.
   const std::vector<std::string>& warnings() const { return warnings_; }
 
@@ -26,17 +28,21 @@ class TwoLevelRestore final : public DiskSteps {
   void survey(Step next);
   void try_memory();
   void try_disk();
+  void load();
   void after_load();
   /// Lets the job replace the version that it has sought.
   void meet();
   void refuse_for_loss(std::string_view cause);
-  /// The first time, it waits for the machines that the job lacks, and tries the disks again. Then it refuses.
-  void ask_absent(std::string_view finding);
+  /// Waits for the machines that the job lacks, and tries the disks again. Returns false if it has done so before.
+  bool await_absent();
+  /// Does that for a version that is not whole, or else refuses it.
+  void ask_absent();
 
   Store& store_;
   OpeningOnly opening_;
   Restore from_memory_, from_disk_;
   std::optional<Survey> survey_;
+  std::optional<Admission> admission_;
   std::optional<Load> load_;
   WriteId sought_;     ///< The latest that any survey has found. A disk that goes does not take that back.
   Ancestry ancestry_;  ///< That of `sought_`.

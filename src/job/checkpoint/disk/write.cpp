@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "job/checkpoint/disk/roll.hpp"
+
 namespace sennit::checkpoint {
 
 using Kind = Entry::Kind;
@@ -116,6 +118,7 @@ void Write::commit() {
     site_.files.rename(path_as(Kind::written), path_as(Kind::committed));
     site_.files.make_file(path_as(Kind::mark));
     site_.files.sync(site_.folder.path);
+    leave_sign(site_.files, sign_of_checkpoint(site_.folder.named, site_.folder.path));
   };
   then(work, &Write::announce);
 }
@@ -165,6 +168,7 @@ void Write::tidy() {
       }
     });
   }
+  if (is_durable_) attempt([&] { remove_earlier_rolls(site_.files, site_.folder.path, listing, id_); });
   failure_ = 0;
 }
 

@@ -20,7 +20,7 @@ namespace sennit::checkpoint {
 
 class Write final : public DiskSteps {
  public:
-  /// A `Takeover` must have succeeded in this epoch. The version must last as long as this. `checking` says whether
+  /// A `RollCall` must have succeeded in this epoch. The version must last as long as this. `checking` says whether
   /// another thread may verify a copy while this one waits for the disk.
   Write(Site site, const Version& version, std::launch checking = std::launch::deferred)
       : DiskSteps(std::move(site), [this] { begin(); }), version_(version), checking_(checking) {}

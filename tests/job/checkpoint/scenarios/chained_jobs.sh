@@ -1,18 +1,10 @@
 # chained_jobs.sh TEAM_SIZE COUNT [SEED]: jobs follow each other on four hosts' own disks, each with its own order of
 # the hosts, number of spares and fault. Between two of them a disk may be emptied.
+# Only then do the jobs get the word for that, until one has saved.
 RANDOM=${3:-1}
 faults=(none reader notice crash power)
-last_epoch() { ls "$@" 2>/dev/null | grep -oP 'job-\w+\.epoch-\d+(?=.*format-1(\.durable)?$)' | sort | tail -n 1; }
-# suffice HOSTS FOLDER: whether those hosts have the latest versions whole, and none of them is seen to be stale.
-suffice() {
-  local name latest own each
-  for name in mesh field; do
-    latest=$(last_epoch disk?/$2/checkpoint-$name) own=$(ls -d disk[$1]/$2/checkpoint-$name 2>/dev/null)
-    [[ $latest ]] || continue
-    [[ $own ]] && $sennit checkpoint verify $own >/dev/null || return
-    for each in $own; do [[ $latest == $(last_epoch $each)* ]] || return; done
-  done
-}
+# counts HOSTS FOLDER: whether any of those hosts has a token of that team, and so counts towards a quorum.
+counts() { compgen -G "disk[$1]/$2/checkpoint-*/token-*" >/dev/null; }
 for ((number = 0; number < $2; number++)); do
   order=(0 1 2 3) log=$tmp/log-$number
   for node in 3 2 1; do other=$((RANDOM % (node + 1))) host=${order[node]}; order[node]=${order[other]} order[other]=$host; done
@@ -21,19 +13,27 @@ for ((number = 0; number < $2; number++)); do
   fault=${faults[RANDOM % 5]} victim=$((RANDOM % first))
   echo "job $number: hosts ${order[*]}, from $first ranks to $size, $fault of $victim"
   rm -f restored-* started.*
-  # A restore may be refused only if the victim takes the last disk that has some part of that team.
+  # A restore may be refused only if the victim takes a disk that counts, or the last that has some part of that team.
   refusable=none
   if [[ $EARLY_FAULTS && $fault =~ crash|notice ]]; then
     for team in 0 1; do
       folder=a; ((team == 0)) || folder=a/team-1
+      counts ${order[victim]} $folder && refusable+="|$team"
       left=$(ls -d disk[!${order[victim]}]/$folder/checkpoint* 2>/dev/null)
       [[ ! $left ]] || $sennit checkpoint verify $left >/dev/null || refusable+="|$team"
     done
   fi
   # A team that loses its power first leaves the other with its own two disks.
   if [[ $EARLY_FAULTS && $fault == power ]]; then
-    suffice ${order[0]}${order[1]} a || refusable+='|0'
-    suffice ${order[2]}${order[3]} a/team-1 || refusable+='|1'
+    counts ${order[2]}${order[3]} a && refusable+='|0'
+    counts ${order[0]}${order[1]} a/team-1 && refusable+='|1'
+  fi
+  # A flush may fail only if a crash takes a disk that counts.
+  unfenced=none
+  if [[ $fault =~ crash|power ]]; then
+    [[ $fault == power ]] && struck=0123 || struck=${order[victim]}
+    counts $struck a && unfenced+='|0'
+    counts $struck a/team-1 && unfenced+='|1'
   fi
   for node in 0 1 2 3; do
     TOGETHER=4 $netlab on ${order[node]} timeout 60 $sennit run --name job-$number -n 4 --start-with $first --nodes 4 --node-rank $node --begin \
@@ -51,12 +51,17 @@ for ((number = 0; number < $2; number++)); do
   has 0 'WRONG|Traceback|DataLost|InvalidArgument|checkpoint.s folder|not durable'
   grep -m 1 ^refused $log
   is $(count '^refused') $(count "^refused team ($refusable)")
+  is $(count '^unfenced') $(count "^unfenced team ($unfenced)")
   [[ $(grep -m 1 -E '^(dies|refused)' $log) != refused* ]] || is $fault notice
   # Each part has one reader, in every restore from which all ranks have returned.
   must awk '$1 == "got" { key = $2; ranks[key]++; size[key] = $3; parts[key] = $4
                           for (i = 5; i <= NF; i++) { read[key]++; if ($i >= $4 || seen[key, $i]++) bad = 1 } }
             END { for (key in ranks) if (ranks[key] == size[key] && read[key] != parts[key]) bad = 1; exit bad }' $log
   [[ $fault == power ]] || has + ^ended
-  if ((RANDOM % 3 == 0 && $(ls | grep -c ^spare-) == $(ls | grep -c ^floor-))); then rm -rf spare-* disk$((RANDOM % 4))/a; fi
+  if [[ ! $fault =~ reader|power && $(count '^(refused|unfenced)') == 0 ]] && ((!$1 || first == 4)); then unset SENNIT_MAY_LACK_DISKS; fi
+  if ((RANDOM % 3 == 0 && $(ls | grep -c ^spare-) == $(ls | grep -c ^floor-))); then
+    rm -rf spare-* disk$((RANDOM % 4))/a
+    export SENNIT_MAY_LACK_DISKS=1
+  fi
 done
 must test -s floor-0-field

@@ -15,7 +15,7 @@ import sennit
 
 team_size, size, fault, victim = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], sys.argv[4]
 start_together()
-job = sennit.join(survive=True, team_size=team_size)
+job = sennit.join(survive=True, team_size=team_size, teams_redo_lost_work=team_size > 0)
 checkpoints = {name: sennit.Checkpoint(job, name=name, folder="own/a") for name in ("mesh", "field")}
 slot = os.environ["SENNIT_JOB_RANK"]
 os.write(1, f"joined {slot}\n".encode())
@@ -42,7 +42,13 @@ def restore(name: str) -> int:
 
 
 def flush(name: str) -> None:
-    version = checkpoints[name].flush()
+    try:
+        version = checkpoints[name].flush()
+    except sennit.Error as error:
+        if "can become durable" not in str(error):
+            raise
+        os.write(1, f"unfenced team {job.team}\n".encode())
+        return
     if job.rank == 0:
         with open(f"floor-{job.team}-{name}", "a") as floor:
             floor.write(f"{version}\n")

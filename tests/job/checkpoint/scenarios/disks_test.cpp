@@ -29,6 +29,9 @@ static const std::string kSilentTeam = R"sh(
   control trial flushed 2 save
 )sh";
 
+/// For scenarios whose jobs go on with too few disks on purpose, to make a second history.
+static const std::string kLacksDisks = "export SENNIT_MAY_LACK_DISKS=1\n";
+
 static const sennit::test::Scenarios kTable{
     {.name = "stalled_disk_blocks_restore_from_memory", .script = kCrashBesideStalledDisk},
     {.name = "stalled_var_tmp_stops_recovery", .script = R"sh(
@@ -53,7 +56,7 @@ static const sennit::test::Scenarios kTable{
       has + 'did not see at its start holds version 3'
       must test -s m1/checkpoint/version-3.*/part-0
     )sh"},
-    {.name = "interrupted_commit_fails_later_writes", .script = R"sh(
+    {.name = "interrupted_commit_fails_later_writes", .script = kLacksDisks + R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush; cp -r m0 old
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 8 flush
       id=$(echo m0/*/version-*-1); mv $id $id.written; rm $id.durable; cp -r old/* m0
@@ -82,7 +85,7 @@ static const sennit::test::Scenarios kTable{
         }'
       for step in 1 2; do logged must job 40 -n 2 -- env LD_PRELOAD=$tmp/squash.so $python $here/on_disks.py squashed 00 $step flush; done
       has 2 'restored 1'
-      is "$(ls -A squashed)" checkpoint
+      is "$(ls -A squashed | grep -v ^saved-)" checkpoint
     )sh"},
     {.name = "repeated_backup_verifies_old_version", .script = R"sh(
       for step in 1 2; do
@@ -121,10 +124,10 @@ static const sennit::test::Scenarios kTable{
       on_machines 23 '' 8 9 flush
       on_machines 0123 '--start-with 2' 10 flush; has 2 'restored 9'
       on_machines 2301 '--start-with 2' flush; has 2 'restored 10'
-      on_machines 3 ''; has 1 'restored 10'
+      SENNIT_MAY_LACK_DISKS=1 on_machines 3 ''; has 1 'restored 10'
     )sh"},
     {.name = "spares_disk_is_unreadable", .script = kOwnDisks + R"sh(
-      on_machines 01 '' 8 flush; on_machines 1 '' 9 flush
+      on_machines 01 '' 8 flush; SENNIT_MAY_LACK_DISKS=1 on_machines 1 '' 9 flush
       mv disk1/a kept; touch disk1/a
       on_machines 01 '--start-with 1'; has 0 '^restored'; has + "process at $(netlab addr 1):.* cannot read"
       mv kept disk2/a
@@ -160,7 +163,7 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 --restart 1 -- env LD_PRELOAD=$tmp/race.so $python $here/on_disks.py a 00 teams lose_team
       control test ! -d armed
       has 1 'restored [89] in team 2'; has 0 InvalidArgument
-      logged job 40 -n 1 -- $python $here/on_disks.py a/team-1 0; has 1 'restored 9'
+      SENNIT_MAY_LACK_DISKS=1 logged job 40 -n 1 -- $python $here/on_disks.py a/team-1 0; has 1 'restored 9'
     )sh"},
     {.name = "reading_successor_ends_others_writes", .open = "The writer's flush is refused", .script = R"sh(
       trial() {
@@ -192,7 +195,7 @@ static const sennit::test::Scenarios kTable{
         rm -rf disk?/a
         on_machines 01 '' 10 flush
         on_machines 10 '--start-with 1' $1 11 flush await_spare await_mark 13 flush
-        on_machines 0 ''; has 0 '^restored'; has 1 DataLost
+        on_machines 0 ''; has 0 '^restored'; has 1 SENNIT_MAY_LACK_DISKS=1
         on_machines 01 '--start-with 1' late await_spare; has 1 '^restored 13|machines that it lacks'
         on_machines 01 '--start-with 1' await_spare; has 1 '^restored 13'
       }
@@ -210,10 +213,7 @@ static const sennit::test::Scenarios kTable{
       control trial
       trial shrink
     )sh"},
-    {.name = "absent_spares_refuse_latest_version",
-     .seconds = 15,
-     .open = "The restore is refused",
-     .script = kOwnDisks + R"sh(
+    {.name = "absent_spares_refuse_latest_version", .seconds = 15, .script = kOwnDisks + kLacksDisks + R"sh(
       on_machines 01 '' 8 flush; on_machines 02 '' 9 flush
       on_machines 01 ''; control has 2 'restored 9'
       absent=2 on_machines 01 '--start-with 2'; has 2 'restored 9'
@@ -237,7 +237,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 01 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 201 '--start-with 1' 10 flush
       on_machines 012 --keep-going; control has 1 'restored 10'
       on_machines 012 --keep-going early_crash; has 0 '^restored|DataLost'; has + 'machines that it lacks'
-      on_machines 01 ''; has 0 '^restored'; has + DataLost
+      on_machines 01 ''; has 0 '^restored'; has + SENNIT_MAY_LACK_DISKS=1
       on_machines 012 ''; has 1 'restored 10'
     )sh"},
     // Host 1 has the only copy of team 0's version, and dies between listing and reading it.
@@ -248,24 +248,22 @@ static const sennit::test::Scenarios kTable{
           return syscall(SYS_openat, folder, name, flags, mode);
         }'
       on_machines 1 '' 9 flush; touch $(echo disk1/a/*/version-*-1)/doomed
-      LD_PRELOAD=$tmp/die.so on_machines 021 --keep-going teams; has 0 'in team 0|DataLost'; has 1 'machines that it lacks'
+      LD_PRELOAD=$tmp/die.so on_machines 021 --keep-going teams; has 0 'in team 0|DataLost: version'; has 1 'machines that it lacks'
       on_machines 021 '' teams; has 1 'restored 9 in team 0'
     )sh"},
     // The first two machines have dropped out in turn, so neither was told of the last version.
     {.name = "absent_spares_give_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
-      on_machines 01 '' 8 flush; on_machines 02 '' 9 flush
+      on_machines 01 '' 8 flush; SENNIT_MAY_LACK_DISKS=1 on_machines 02 '' 9 flush
       absent=2 on_machines 012 '--start-with 2'; control has 2 'restored 9'
-      on_machines 23 '' 10 flush
+      SENNIT_MAY_LACK_DISKS=1 on_machines 23 '' 10 flush
       absent=2 on_machines 01 '--start-with 2'; has 0 '^restored'; has + 'machines that it lacks'
     )sh"},
-    {.name = "stale_disk_alone_gives_older_version",
-     .open = "Step 9 is restored, although 10 was durable",
-     .script = kOwnDisks + R"sh(
-      on_machines 01 '' 9 flush; on_machines 12 '' 10 flush
-      on_machines 02 ''; control has 2 'restored 10'
-      on_machines 03 ''; has 0 'restored 9'
+    {.name = "stale_disk_alone_gives_older_version", .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush; SENNIT_MAY_LACK_DISKS=1 on_machines 12 '' 10 flush
+      SENNIT_MAY_LACK_DISKS=1 on_machines 02 ''; control has 2 'restored 10'
+      on_machines 03 ''; has 0 ^restored; has + '1 of the 2 disks.*SENNIT_MAY_LACK_DISKS=1'
     )sh"},
-    {.name = "longer_history_hides_earlier_one", .script = R"sh(
+    {.name = "longer_history_hides_earlier_one", .script = kLacksDisks + R"sh(
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; control has + 'two histories'
@@ -280,7 +278,7 @@ static const sennit::test::Scenarios kTable{
       rm -r m1
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; has 1 'restored 9'
     )sh"},
-    {.name = "longer_branch_hides_earlier_one", .script = R"sh(
+    {.name = "longer_branch_hides_earlier_one", .script = kLacksDisks + R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 flush
@@ -299,7 +297,7 @@ static const sennit::test::Scenarios kTable{
       logged job 40 -n 2 -- $python $here/on_disks.py m@ 01; has 1 'restored 9'
     )sh"},
     // Disk 2 is merely stale, and disk 3 has a branch. Only an added rank, and then a mended disk, keep the ancestry.
-    {.name = "ancestry_outlives_ranks_and_disks", .script = R"sh(
+    {.name = "ancestry_outlives_ranks_and_disks", .script = kLacksDisks + R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 02 7 flush; cp -r m2 m3
       control job 40 -n 1 -- $python $here/on_disks.py m@ 3 8 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 1 flush
@@ -317,7 +315,7 @@ static const sennit::test::Scenarios kTable{
       logged must job 40 -n 2 -- $python $here/on_disks.py m@ 24 3 flush; has 2 'restored 2'
       is "$(ls m2/checkpoint | grep -c '^version-1\.')" 0
     )sh"},
-    {.name = "verify_passes_damaged_ancestors", .script = R"sh(
+    {.name = "verify_passes_damaged_ancestors", .script = kLacksDisks + R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 0 8 9 flush
       control job 40 -n 1 -- $python $here/on_disks.py m@ 1 1 2 3 flush
@@ -329,7 +327,7 @@ static const sennit::test::Scenarios kTable{
       must test -s m0/checkpoint/version-3.*/part-0
       must logged job 40 -n 1 -- $python $here/on_disks.py m@ 1 4 flush; has 1 'restored 3'
     )sh"},
-    {.name = "interrupted_commit_blocks_later_jobs", .open = "The last job is refused", .script = R"sh(
+    {.name = "interrupted_commit_blocks_later_jobs", .open = "The last job is refused", .script = kLacksDisks + R"sh(
       on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
       trial() {
         rm -rf m? old
@@ -343,7 +341,7 @@ static const sennit::test::Scenarios kTable{
       trial flush
     )sh"},
     // One disk has not committed version 2, but a mark there shows that a job has made it durable.
-    {.name = "marked_commit_is_second_history", .seconds = 10, .script = R"sh(
+    {.name = "marked_commit_is_second_history", .seconds = 10, .script = kLacksDisks + R"sh(
       on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
       control on_disks 01 7 flush; cp -r m1 old
       control on_disks 01 8 flush
@@ -354,7 +352,7 @@ static const sennit::test::Scenarios kTable{
       logged on_disks 0123 12 flush; has + 'two histories'; must test -s m0/checkpoint/version-2.*/part-0
     )sh"},
     // A commit that was cut short is all that is left of a flushed history, and a job on other machines begins afresh.
-    {.name = "interrupted_commit_hides_confirmed_history", .script = R"sh(
+    {.name = "interrupted_commit_hides_confirmed_history", .script = kLacksDisks + R"sh(
       on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
       trial() {
         rm -rf m?
@@ -370,7 +368,7 @@ static const sennit::test::Scenarios kTable{
       trial cut_short
     )sh"},
     // Two jobs die as disk 2 renames a folder. The next lacks disk 0 and begins afresh, and then all disks meet.
-    {.name = "takeover_hides_confirmed_history", .seconds = 10, .script = R"sh(
+    {.name = "takeover_hides_confirmed_history", .seconds = 10, .script = kLacksDisks + R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' glob signal stdlib string unistd sys/syscall) -o die.so -x c - <<<'
         int renameat(int from_folder, const char* from, int to_folder, const char* to) {
           if (strstr(from, getenv("DIE_AT")) && atoi(getenv("SENNIT_JOB_RANK")) == 1) {
@@ -386,6 +384,7 @@ static const sennit::test::Scenarios kTable{
         control on_disks 01 98 flush 99 flush 100 flush
         dying $1 "version-4.*$2" 101; control ls -d m2/*/version-4.*$1
         dying .partial "version-$3.*.written" 102; control ls -d m2/*/version-$3.*.partial
+        SENNIT_MAY_START_FRESH=0 logged on_disks 23 1 flush; has 0 ^restored; has + SENNIT_MAY_START_FRESH=1
         control on_disks 23 1 flush
         $sennit checkpoint verify m[023]; is $? 1
         logged on_disks 023 2 flush; has + 'two histories'
@@ -450,45 +449,42 @@ static const sennit::test::Scenarios kTable{
       control $sennit checkpoint verify disk[01]/a
       must $sennit checkpoint verify disk0/a
     )sh"},
-    {.name = "job_without_disks_finds_nothing_saved",
-     .open = "The job begins afresh, and gets no `data_lost`",
-     .script = kOwnDisks + R"sh(
-      on_machines 01 '' 9 flush
-      on_machines 21 ''; control has 2 'restored 9'
-      on_machines 23 ''; has 0 'restored nothing'
+    {.name = "job_without_disks_finds_nothing_saved", .script = kOwnDisks + R"sh(
+      on_machines 01 '' 9 flush; unset SENNIT_MAY_START_FRESH
+      on_machines 10 ''; control has 2 'restored 9'
+      on_machines 23 ''; has 0 ^restored; has + SENNIT_MAY_START_FRESH=1
     )sh"},
     {.name = "rewritten_part_is_restored", .open = "A changed file with a right CRC is restored", .script = R"sh(
       for step in save rewrite; do control job 40 -n 1 -- $python $here/rewritten_part.py $step; done
       logged job 40 -n 1 -- $python $here/rewritten_part.py restore; has 0 forged
     )sh"},
-    {.name = "further_ranks_restore_nothing",
-     .open = "The third rank's restore counts as true, and has no data",
-     .script = R"sh(
-      control job 40 -n 2 -- $python $here/on_disks.py a 00 9 flush
+    {.name = "further_ranks_restore_nothing", .script = R"sh(
+      control job 40 -n 2 -- $python $here/on_disks.py a 00 9 flush; unset SENNIT_MAY_GROW SENNIT_MAY_SHRINK
       logged job 40 -n 2 -- $python $here/on_disks.py a 00; control has 2 'restored 9'
-      logged job 40 -n 3 -- $python $here/on_disks.py a 000; has 0 'restored None'
+      logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000; has 0 ^restored; has 3 SENNIT_MAY_GROW=1
+      SENNIT_MAY_GROW=1 logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 0 ^restored; has 1 SENNIT_MAY_SHRINK=1
+      SENNIT_MAY_GROW=yes logged must job 40 -n 3 -- $python $here/on_disks.py a 000; has 1 'restored None'
+      SENNIT_MAY_SHRINK=On logged must job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'restored 9'
+      logged job 40 -n 2 --keep-going -- $python $here/on_disks.py '' 00 1 shrink; has 1 SENNIT_MAY_SHRINK=1
     )sh"},
-    {.name = "unseen_version_is_not_restored",
-     .cases = {"spare", "teams"},
-     .open = "A disk under another path is not seen",
-     .script = R"sh(
-      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 9 flush
+    {.name = "unseen_version_is_not_restored", .cases = {"spare", "teams"}, .script = R"sh(
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 9 flush; unset SENNIT_MAY_START_FRESH
       if [[ $1 == spare ]]; then
         logged job 40 -n 2 --start-with 1 --begin -- $python $here/on_disks.py m@ 01 grow
       else
         logged job 40 -n 2 -- $python $here/on_disks.py m@ 01 teams
       fi
-      has 0 'restored nothing in team 0'
+      has 0 'restored nothing in team 0'; has + 'm0/checkpoint.*SENNIT_MAY_START_FRESH=1'
     )sh"},
     {.name = "further_teams_are_not_restored", .seconds = 15, .script = kOwnDisks + R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush; cp -r a before
       logged job 40 -n 2 --keep-going -- $python $here/on_disks.py a 00 teams 10 flush
-      has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*team-2.format-1'
+      has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*folder team-2 '
       must diff -r a before
       logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'restored 9'
       for each in before/{,team-?/}checkpoint; do mv $each $each-mesh; done
       logged job 40 -n 2 -- $python $here/on_disks.py before 00 teams 1 flush; has 2 'restored nothing'
-      rm a/team-2.format-1
+      mv a/team-2 away
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9'
       on_machines 012 '' teams 9 flush
       for hosts in 02 01; do on_machines $hosts --keep-going teams; has 0 ^restored; has + 'work of 3 teams'; done
@@ -514,7 +510,7 @@ static const sennit::test::Scenarios kTable{
       control trial
       chmod 0 a/team-2; trial; chmod 700 a/team-2
       chmod 300 a; trial
-      rm a/team-2.format-1
+      mv a/team-2 away
       logged job 40 -n 2 -- setpriv --bounding-set -dac_override,-dac_read_search $python $here/on_disks.py a 00 teams
       chmod 700 a; has 2 'restored 9'
     )sh"},
@@ -549,12 +545,10 @@ static const sennit::test::Scenarios kTable{
         rm $folder/given-away
       done
     )sh"},
-    {.name = "unformed_team_is_not_restored",
-     .open = "The job finishes without the second team's work",
-     .script = kOwnDisks + R"sh(
+    {.name = "unformed_team_is_not_restored", .script = kOwnDisks + R"sh(
       on_machines 01 '' teams 9 flush
       on_machines 01 '' teams; control has 2 'restored 9'
-      absent=1 on_machines 0 '--start-with 1' teams; has + 'errors\.'
+      absent=1 on_machines 0 '--start-with 1' teams; has + 'DataLost.*teams_redo_lost_work'
     )sh"},
     {.name = "saves_in_other_order_hang",
      .cases = {"barrier", "other"},

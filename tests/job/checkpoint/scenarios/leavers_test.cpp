@@ -73,7 +73,7 @@ static const sennit::test::Scenarios kTable{
       }
       trial() {
         rm -rf disk?/a old?
-        on_machines 012 '' 8 flush; for host in 1 2; do mkdir old$host; cp -r disk$host/a/checkpoint/version-* old$host; done
+        on_machines 012 '' 8 flush; for host in 1 2; do mkdir old$host; cp -r disk$host/a/checkpoint/{version,roll,token}* old$host; done
         on_machines 012 '' 9 flush; $1
         spares_leave ${2}12
         on_machines 03 ''; has + '^restored 9'
@@ -215,7 +215,7 @@ static const sennit::test::Scenarios kTable{
         on_machines 0123 ''
       }
       trial notify; control has 2 'restored 9'
-      rm -rf disk[01]/a
+      rm -rf disk?/a; on_machines 23 '' 9 flush
       trial take_away; has 2 'restored 9'
     )sh"},
     {.name = "leaver_without_heir_succeeds",
