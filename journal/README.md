@@ -37,6 +37,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [growing.md](growing.md): spares, growing, leaving on notice, and teams that fail alone.
 - [handing-over.md](handing-over.md): how a rank with notice passes its copies on.
 - [heavy-loss.md](heavy-loss.md): why 30% of random loss was taken for a full queue.
+- [chosen-keys.md](chosen-keys.md): an access under a chosen key is only for an incarnation that the caller has named.
 - [seats.md](seats.md): a peer is a process of the job, and not whoever holds its port.
 - [identities.md](identities.md): the caller says which incarnation is meant.
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.

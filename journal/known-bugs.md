@@ -30,7 +30,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K12 | Peers reach the stack of a `main` that has returned. | **Open:** `exit_serves_lent_memory`. |
 | K13 | Successive jobs of one name share ranks. | **Open:** `jobs_of_one_name_share_ranks`. |
 | K14 | Jobs with one key and a fixed port address each other. | Fixed: `dead_ranks_sends_reach_another_job`, `fixed_port_reaches_next_job`. |
-| K15 | A write under a chosen key lands in the successor. | **Open:** `chosen_key_reaches_unmet_successor`. For a bare address, [no fix is possible](bugs/chosen_key_reaches_unmet_successor.md). |
+| K15 | A write under a chosen key lands in the successor. | Fixed by [one rule](chosen-keys.md): `chosen_key_reaches_unmet_successor`. |
 | K16 | A dead life's packets arrive until its death is known. | [Shown to be impossible](bugs/old_lifes_message_arrives_after_restart.md): `old_lifes_message_arrives_after_restart`. |
 | K17 | An old life that was never met passes for a newcomer. | Fixed: `unmet_old_life_gets_back_in`. |
 | K18 | An old packet passes for new after 78 hours, or if all clocks stood still. | [Shown to be impossible](bugs/suspended_machine_takes_old_packets.md): `stopped_clocks_hide_old_packet`. That is for stopped clocks. [The 78 hours are fixed](bugs/old_life_packet_applied.md). |

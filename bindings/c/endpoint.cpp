@@ -103,6 +103,10 @@ int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* 
   return code_of(endpoint->peers().restarted(Peer(peer), from_c(*address)));
 }
 
+int sennit_forget_keys(sennit_endpoint* endpoint, int peer) {
+  return code_of(endpoint->peers().forget_keys(Peer(peer)));
+}
+
 int sennit_remove(sennit_endpoint* endpoint, int peer) { return code_of(endpoint->peers().remove(Peer(peer))); }
 
 int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address) {

@@ -57,11 +57,13 @@ AddressVector::Reader::Reader(AddressVector& its_peers, CompletionQueue& its_que
     : peers(its_peers), queue(its_queue), endpoint_label(its_label) {
   const std::lock_guard lock(peers.mutex_);
   peers.readers_.insert(this);
+  queue.set_peers(endpoint_label, &peers.native_);
 }
 
 AddressVector::Reader::~Reader() {
   const std::lock_guard lock(peers.mutex_);
   peers.readers_.erase(this);
+  queue.set_peers(endpoint_label, nullptr);
 }
 
 int AddressVector::bind(::fid* other, std::uint64_t /*flags*/) {
@@ -138,7 +140,8 @@ fi_addr_t AddressVector::insert_one(const Name& name) {
   } else if (const auto removed = removed_.extract(*address)) {
     named_before = removed.mapped();
   }
-  const Peer peer = native_.insert(*address, incarnation);
+  // To libfabric, a host and a port mean whoever is there.
+  const Peer peer = native_.insert(*address, incarnation != 0 ? incarnation : Identity::kFirst);
   lock.unlock();
   if (!named_before) return to_fi_addr(peer);
   // Inserting an address again is libfabric's only way to say that a peer is back. But a client that names the same

@@ -27,7 +27,8 @@ inline fi_addr_t to_fi_addr(Peer peer) {
 /// `fid_av`.
 class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
  public:
-  /// While it lives, the entries that the queue holds back for one endpoint lose the numbers that are removed.
+  /// While it lives, the entries that the queue holds back for one endpoint lose the numbers that are removed,
+  /// and the vector hears of each failure of a peer that the client reads there.
   struct Reader {
     Reader(AddressVector& its_peers, CompletionQueue& its_queue, std::uint32_t its_label);
     Reader(const Reader&) = delete;

@@ -227,7 +227,6 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (is_receivers_affair(completion) && is_anonymous(completion, domain_->serves_mpi())) continue;
     held_.push_back(completion);
-    if (is_peer_failure(held_.back().status.code())) ++held_peer_failures_;
   }
   held_changed();
 }
@@ -246,6 +245,12 @@ void CompletionQueue::tell_of(const Completion& failure) const {
   if (is_inject(failure)) show_once(failure.describe());
 }
 
+void CompletionQueue::set_peers(std::uint32_t endpoint_label, sennit::AddressVector* peers) {
+  const std::lock_guard lock(mutex_);
+  peers_.erase(endpoint_label >> label::kEndpointShift);
+  if (peers != nullptr) peers_.emplace(endpoint_label >> label::kEndpointShift, peers);
+}
+
 std::size_t CompletionQueue::hold_a_batch() {
   Batch batch;
   const std::size_t count = native_.poll(batch.room());
@@ -255,7 +260,6 @@ std::size_t CompletionQueue::hold_a_batch() {
 
 void CompletionQueue::held_changed() {
   holding_ = !held_.empty();
-  native_.set_holding_failures(held_peer_failures_ != 0);
   if (wait_object_) wait_object_->set_holding(holding_);
   if (holding_) native_.interrupt();  // A reader that sleeps in the library cannot see these.
 }
@@ -266,8 +270,11 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion failure = held_.front();
   held_.pop_front();
-  if (is_peer_failure(failure.status.code())) --held_peer_failures_;
   held_changed();
+  // This entry is libfabric's only way to tell a client that a peer's keys are void.
+  const auto peers = peers_.find(failure.label >> label::kEndpointShift);
+  if (is_peer_failure(failure.status.code()) && peers != peers_.end())
+    std::ignore = peers->second->forget_keys(failure.peer);
   fill(*entry, failure);
   entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
   entry->err = to_fi_errno(failure.status.code());

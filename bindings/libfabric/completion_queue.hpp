@@ -6,12 +6,14 @@
 #include <array>
 #include <atomic>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
 
 #include "bindings/libfabric/domain.hpp"
 #include "bindings/libfabric/queue_wait_object.hpp"
+#include "sennit/address_vector.hpp"
 #include "sennit/completion_queue.hpp"
 
 namespace sennit::plugin {
@@ -38,6 +40,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   void forget_canceled(std::uint32_t endpoint_label);
   /// Takes a number that has been freed out of the entries that are held back for an endpoint.
   void forget_source(std::uint32_t endpoint_label, Peer source);
+  /// Gives the address vector of an endpoint whose failures this queue reports, or null when the endpoint closes.
+  void set_peers(std::uint32_t endpoint_label, sennit::AddressVector* peers);
   /// Takes in new entries for later reads, and returns their number.
   std::size_t hold_a_batch();
   /// Lets a layer above see each failure first. Call it before an endpoint uses the queue.
@@ -80,8 +84,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.
   std::mutex mutex_;
   std::deque<Completion> held_;
-  std::size_t held_peer_failures_ = 0;
-  std::optional<QueueWaitObject> wait_object_;  ///< Made when the client first asks for the descriptor.
+  std::map<std::uint32_t, sennit::AddressVector*> peers_;  ///< By the endpoint's number in its labels.
+  std::optional<QueueWaitObject> wait_object_;             ///< Made when the client first asks for the descriptor.
   std::array<char, kErrorTextBytes> error_text_{};
 };
 

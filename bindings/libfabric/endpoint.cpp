@@ -37,8 +37,6 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, 
                           .deepest_queues = tagged || domain.client().survives_failures,
                           .unlimited_copies = tagged && !domain.serves_mpi(),
                           .halts_at_lost_message = domain.serves_mpi() && !domain.client().survives_failures,
-                          .reads_no_events = true,
-                          .draws_keys = domain.provider_keys(),
                           .only_named_incarnations = domain.serves_mpi()};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;
@@ -202,7 +200,8 @@ void Endpoint::enable() {
                                     .remote_reads = native_of(remote_reads_),
                                     .remote_writes = native_of(remote_writes_)});
   native_.count_late_failures(native_of(sends_));
-  if (receive_.queue) reader_.emplace(*peers_.get(), *receive_.queue.get(), label_);
+  if (receive_.queue) receive_reader_.emplace(*peers_.get(), *receive_.queue.get(), label_);
+  if (transmit_.queue) transmit_reader_.emplace(*peers_.get(), *transmit_.queue.get(), label_);
   enabled_ = true;
   OpenEndpoints::of_process().add(*this);
 }

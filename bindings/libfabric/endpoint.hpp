@@ -161,7 +161,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   bool buffers_sends_;
   bool enabled_ = false;
   std::optional<AnnouncedRank> announced_;
-  std::optional<AddressVector::Reader> reader_;
+  std::optional<AddressVector::Reader> receive_reader_, transmit_reader_;
   std::atomic_flag finished_;
 };
 

@@ -31,6 +31,10 @@ struct SENNIT_API Address {
 /// An address together with the incarnation that is there, from `Endpoint::identity`. A process that restarts has a new
 /// one. Pass it on as text, or as its 32 plain bytes, which are those of C's `sennit_identity`.
 struct SENNIT_API Identity {
+  /// In place of an incarnation: the first that the address vector's endpoints meet at the address. Its text is
+  /// "192.0.2.7:4000@first". Use it only if no key that you hold can be from an earlier process at that address.
+  static constexpr std::uint64_t kFirst = UINT64_MAX;
+
   Identity() = default;
   Identity(const Address& at, std::uint64_t life) : address(at), incarnation(life) {}
 

@@ -30,9 +30,6 @@ class SENNIT_API CompletionQueue {
   std::optional<Completion> next(Duration timeout = kForever);
   /// Ends the waits in progress, or else the next one.
   void interrupt();
-  /// For a layer that takes completions before its own client asks: says whether it holds failures of peers back.
-  /// They then count as unread for `EndpointOptions::reads_no_events`.
-  void set_holding_failures(bool holding);
 
   /// A descriptor for epoll, readable while the queue is not empty. Do not read it; `poll` until that returns 0.
   int descriptor();

@@ -55,18 +55,6 @@ struct EndpointOptions {
   /// other programs go on after a failure. The plug-in turns it on for MPI. See
   /// journal/bugs/mpi_goes_on_after_lost_messages.md.
   bool halts_at_lost_message = false;
-  /// Whether the caller never reads `next_event`. If a peer then restarts and it has read no failure to say so, the
-  /// first reads, writes or atomics for its new incarnation fail, since that may have chosen the old keys again.
-  /// It keeps an access out of the wrong life's memory; no gain in speed was measured. It is off because a program that
-  /// reads events knows of the restart, and would get a needless failure. The plug-in turns it on, since libfabric has
-  /// no such events. See journal/bugs/chosen_key_reaches_new_incarnation.md.
-  bool reads_no_events = false;
-  /// Whether no region of the domain will ever have a key that the caller has chosen. Peers are told, and those with
-  /// `reads_no_events` then need not refuse an access for fear that its key is an earlier incarnation's.
-  /// It spares them one failure after a restart; no gain in speed was measured. It is off because the library cannot
-  /// know what will be registered later. The plug-in turns it on with `FI_MR_PROV_KEY`. See
-  /// journal/bugs/marked_chosen_key_reaches_successor.md.
-  bool draws_keys = false;
   /// Whether a peer that is listed with an identity is only that incarnation. Anybody else at its address is ignored,
   /// and not taken for its restart. That keeps sends out of other jobs; it gains no speed. It is off because a restart
   /// is then unreachable until it is named. The plug-ins turn it on for MPI and NCCL. See journal/seats.md.

@@ -19,7 +19,9 @@ enum class Rights : std::uint8_t { none = 0, read = 1, write = 2, read_write = 3
 struct RegionOptions {
   Rights rights = Rights::read_write;
   std::uint64_t base = 0;  ///< The offset by which peers name the region's first byte, such as its virtual address.
-  std::optional<RegionKey> key{};    ///< A key of your choosing. By default it is random, and so unguessable.
+  /// A key of your choosing. By default it is random, and so unguessable. A restarted process may choose it again, so
+  /// only a peer that has inserted this endpoint's `Identity` can use it.
+  std::optional<RegionKey> key{};
   Counter* write_counter = nullptr;  ///< A counter of the remote writes and atomics that land in the region.
   /// Whether the range, which must be one piece, may have unmapped pages: `{nullptr, SIZE_MAX}` is the whole address
   /// space. An access to a page that is unmapped or protected fails with `out_of_bounds`, perhaps after the bytes

@@ -263,6 +263,8 @@ int sennit_insert(sennit_endpoint* endpoint, const sennit_address* address, int*
 int sennit_replace(sennit_endpoint* endpoint, int peer, const sennit_address* address);
 /* As `sennit_restarted_as`, for whoever is at the address. Returns SENNIT_AMBIGUOUS_RESTART if that is not known. */
 int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* address);
+/* As `AddressVector::forget_keys`: you hold no chosen key of an incarnation of the peer that has gone. */
+int sennit_forget_keys(sennit_endpoint* endpoint, int peer);
 int sennit_remove(sennit_endpoint* endpoint, int peer);
 int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address);
 /* Returns the address's number, or SENNIT_UNLISTED_PEER. */

@@ -46,7 +46,7 @@ enum class Errc : std::uint8_t {
   system,            ///< The operating system refused; the message says what.
   data_lost,         ///< A checkpoint cannot be restored: every copy of some rank's part is gone or corrupt.
 
-  ambiguous_restart,  ///< `AddressVector::restarted` cannot tell which incarnation is meant. Give it an `Identity`.
+  ambiguous_restart,  ///< `restarted`, or an access under a chosen key, needs the peer's `Identity`.
   device_memory,      ///< A buffer is in a GPU's memory, which the CPU cannot touch.
   values_differ,      ///< An accumulate might finish what other values began. See `Accumulation::digest`.
   overtaken,          ///< In Python, a receive has a message that was given up after a later one had been shown.

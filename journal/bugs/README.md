@@ -88,7 +88,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [tcp_backlog_gives_up_live_peers](tcp_backlog_gives_up_live_peers.md) | open | Over `tcp`, heavy loss or a link that slows down fails live peers |
 | [tcp_short_cut_fails_distant_transfer](tcp_short_cut_fails_distant_transfer.md) | open | Over `tcp`, a short cut can fail busy pairs that are far apart |
 | [tcp_new_black_hole_fails_distant_transfer](tcp_new_black_hole_fails_distant_transfer.md) | open | Over `tcp`, a distant path that begins to drop large packets can fail busy pairs |
-| [other_domain_hears_of_successor_late](other_domain_hears_of_successor_late.md) | open | Another domain can take an old life's message just after its successor was met |
+| [other_domain_hears_of_successor_late](other_domain_hears_of_successor_late.md) | fixed | Another domain can take an old life's message just after its successor was met |
 | [replacement_at_dead_ranks_ports_is_written_off](replacement_at_dead_ranks_ports_is_written_off.md) | fixed | A replacement at another dead rank's ports was written off at once |
 | [tcp_blocked_port_is_reported_late](tcp_blocked_port_is_reported_late.md) | open | Over `tcp`, a blocked port is reported late among hundreds of idle sessions |
 | [rare_seeds_break_deadlines](rare_seeds_break_deadlines.md) | partly fixed | Four fresh seeds have a stuck send, a late error or a needless failure |

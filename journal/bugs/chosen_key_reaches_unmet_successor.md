@@ -10,8 +10,8 @@ And only accesses that were already waiting when a session opened were failed.
 and there is an event. For a caller that reads no events, a restart that has failed nothing is remembered, and refuses the next access. The plug-in puts the incarnation into every name
 of an endpoint that can expose memory under keys that its client chooses.
 
-**What cannot be told apart.** A client that has only a host and a port, and has never met anybody there. Its calls are the same whether it got the key from an earlier life or from the present one, and in the second case
-the write must succeed. Such an address means the first incarnation that is met.
+**An address alone.** A client that has only a host and a port, and has never met anybody there, makes the same calls whether it got the key from an earlier life or from the present one. So [the calls now differ](../chosen-keys.md):
+the write fails with `ambiguous_restart` unless the client has inserted an identity, or said `@first`. That rule has replaced most of the fix above. Its tests are the scenario of this name and `ChosenKey.*`.
 
 **Tests.** `Incarnations.AWriteForAnIncarnationThatWasNeverMet*`, `Incarnations.*SuccessorThatHasSpokenFirst` and `Replaced.*OneThatWasOnlyNamed*`.
 

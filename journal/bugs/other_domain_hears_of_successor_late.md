@@ -1,11 +1,14 @@
 # Another domain can take an old life's message just after its successor was met
 
-**Found by** `Replaced.OneThatHadLeftItsAddressIsRefusedElsewhereOnceItsSuccessorIsMet/udp`, which failed once under the address sanitizer on overloaded cores. The bug is open.
+**Found by** `Replaced.OneThatHadLeftItsAddressIsRefusedElsewhereOnceItsSuccessorIsMet/udp`, which failed once under the address sanitizer on overloaded cores.
 
 **How it showed.** One domain met the successor of a peer whose restart was only suspected. The old life then sent to a second domain of the same process, with which it had a session, and that send succeeded.
 
 **Cause,** by reading. `Progress::pass` looks at `unannounced_replacements` and then reads its sockets. A thread that loses its core between the two takes packets that were sent after the count rose.
 
-**Why it stays.** The count would have to be looked at after each read and before its packets are used, in every transport, and sessions would then end amid a transport's own call. That was not built.
+**Fix.** The messenger looks at the count before it uses any record, or gives a place for more of its payload. If the count has changed, the endpoint aborts its sessions with replaced incarnations, and the record is dropped if its own was one.
+An abort only leaves a note, so no session ends within a transport's call. It costs one load and one comparison for each record.
 
-**Test.** The test above is right, and stays as it is. It passed 640 times on two crowded cores, so no expected failure can show the bug without stopping the thread at that instruction.
+**Rejected.** An independent study of 9eaccee6, made by a model, proposed to look after each read in every transport. Shared memory has no single read, and every transport would have needed a way to leave packets untaken.
+
+**Test.** `Replacements.AnotherDomainTakesNothingThatTheOldLifeSent*` holds a pass at that instruction by an alarm, while the successor is met and the old life sends.

@@ -18,4 +18,4 @@ The plug-in takes failures from the queue before its client reads them, and says
 
 **A failure that was destroyed unread (K15)** still counted as read, and so did one in another endpoint's `Request`. A `FailureSite` now keeps the request's state, and what its queue had left unread at its end. `UnreadFailure.OneThatIsDestroyedUnreadTellsNoEndpoint` failed in all three ways.
 
-**Limit.** A failure counts as read for the moment in which a device still holds its buffer and so keeps it from the queue. An endpoint that reads events is told by the event, as before.
+**Replaced.** A failure still counted as read while a device held its buffer. [One rule](../chosen-keys.md) has now replaced all of the above: no failure counts as telling the caller, and accesses fail until it names the successor. The tests are `ChosenKey.*`.

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/byte_order.hpp"
+#include "base/typed_text.hpp"
 
 namespace sennit {
 namespace {
@@ -61,6 +62,7 @@ std::optional<Identity> Identity::parse(std::string_view text) {
   if (mark == std::string_view::npos) return Identity(*at, 0);
 
   const std::string_view digits = text.substr(mark + 1);
+  if (lower_case(digits) == "first") return Identity(*at, kFirst);
   std::uint64_t life = 0;
   const char* end = digits.data() + digits.size();
   if (digits.size() != kIncarnationDigits || std::from_chars(digits.data(), end, life, 16).ptr != end)
@@ -70,6 +72,7 @@ std::optional<Identity> Identity::parse(std::string_view text) {
 
 std::string Identity::to_string() const {
   if (incarnation == 0) return address.to_string();
+  if (incarnation == kFirst) return address.to_string() + "@first";
   return fmt::format("{}@{:0{}x}", address.to_string(), incarnation, kIncarnationDigits);
 }
 

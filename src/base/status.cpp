@@ -41,7 +41,10 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(peer_unreachable,
                 "the peer's process is gone, or it is paused or cut off; check that it runs and, if it is on another "
                 "machine, that UDP passes both ways");
-    SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new incarnation");
+    SENNIT_CASE(
+        peer_restarted,
+        "the peer restarted; new operations reach its new incarnation, and those under a key that it has chosen "
+        "do once you write `restarted(peer, identity)` (in C, `sennit_restarted_as`)");
     SENNIT_CASE(peer_closed, "the peer closed its endpoint");
     SENNIT_CASE(peer_exited, "the peer's process has crashed, been killed or exited; its machine is still up");
     SENNIT_CASE(peer_refused,
@@ -67,10 +70,14 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(bad_setting, "a setting is mistyped or out of range; `sennit info` lists them");
     SENNIT_CASE(system, "the operating system refused a request");
     SENNIT_CASE(data_lost, "more copies of a checkpoint were lost than it had to spare; raise `copies`");
-    SENNIT_CASE(ambiguous_restart,
-                "nobody answers at the peer's address, and the messages that wait from there may be its old or its new "
-                "incarnation's; write `restarted(peer, identity)` with the new endpoint's `identity` (in C, "
-                "`sennit_restarted_as` with its `sennit_own_identity`), or receive those messages first");
+    SENNIT_CASE(
+        ambiguous_restart,
+        "it is not known which incarnation of the peer is meant. For an access under a chosen key, write "
+        "`insert(identity)` with the peer's `identity`, or with the identity \"HOST:PORT@first\" for the first "
+        "that is met there (in C, `sennit_insert_identity`). For `restarted`, nobody answers at the address, and "
+        "the messages that wait from there may be an earlier holder's; write `restarted(peer, identity)` with the new "
+        "endpoint's `identity` (in C, `sennit_restarted_as` with its `sennit_own_identity`), or receive those messages "
+        "first");
     SENNIT_CASE(device_memory,
                 "the buffer is in a GPU's memory, which the CPU cannot touch; copy it to host memory, and pass that");
     SENNIT_CASE(values_differ,

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/replaced_incarnations.hpp"
 #include "messaging/mechanisms.hpp"
 #include "messaging/memory/disowning.hpp"
 #include "messaging/record_input.hpp"
@@ -67,102 +68,33 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
-  /// Whether a read, write or atomic is pending for the peer.
-  static bool has_accesses(const PeerState& peer_state) {
-    std::uint32_t accesses = peer_state.requests.pending[1];
-    for (const Stage stage : {Stage::rma, Stage::awaiting}) {
-      for (const Request* each = peer_state.requests[stage].front(); each != nullptr; each = each->hook.next)
-        accesses -= each->ping != Ping::no ? 1 : 0;
-    }
+  /// Whether a read, write or atomic is pending for the peer, and nothing has been sent to it yet.
+  bool has_unsent_accesses(PeerIndex peer) {
+    const PeerState* peer_state = peer_states.find(peer);
+    if (peer_state == nullptr || !Requests::all_unsent(*peer_state)) return false;
+    std::uint32_t accesses = peer_state->requests.pending[1];
+    for (const Request* each = peer_state->requests[Stage::rma].front(); each != nullptr; each = each->hook.next)
+      accesses -= each->ping != Ping::no ? 1 : 0;
     return accesses != 0;
   }
 
-  /// The same, and nothing has been sent to it yet.
-  bool has_unsent_accesses(PeerIndex peer) {
-    const PeerState* peer_state = peer_states.find(peer);
-    return peer_state != nullptr && Requests::all_unsent(*peer_state) && has_accesses(*peer_state);
-  }
-
-  /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region. Otherwise
-  /// a caller that reads no events is told by its next access.
-  void fail_accesses_to_old_incarnation(PeerIndex peer) {
-    if (!has_unsent_accesses(peer)) {
-      if (reads_no_events) restarted_unseen.insert(peer);
-      return;
+  /// Call before anything of the peer's is used. It may have been sent after another domain met the peer's successor.
+  void heed_replacements(PeerIndex peer) {
+    if (unannounced_replacements != replacements_seen) [[unlikely]] {
+      end_sessions_with_replaced(peer);
     }
-    restarted_unseen.erase(peer);
-    warned_of_restart.insert(peer);
-    if (reads_no_events) queued_failures[peer].has_restarted = true;
-    PeerState& peer_state = *peer_states.find(peer);
-    const bool was_pinged = requests.fail_all(peer_state, Errc::peer_restarted) != 0;
-    peer_states.tidy(peer_state);
-    if (was_pinged) (void)initiator.ping(peer);
   }
 
-  /// Raises the event of a restart, which counts the injects that have failed with the accesses to the old incarnation.
-  void report_restart(PeerIndex peer) {
-    PeerEvent event{.kind = PeerEvent::Kind::restarted};
-    if (PeerState* peer_state = peer_states.find(peer)) {
-      event.lost_injects = peer_state->requests.lost_injects;
-      peer_state->requests.lost_injects = 0;
-      if (event.lost_injects != 0) peer_states.tidy(*peer_state);
-    }
-    sink.peer_changed(event, peer);
+  [[gnu::noinline, gnu::cold]] void end_sessions_with_replaced(PeerIndex peer) {
+    replacements_seen = unannounced_replacements;
+    if (on_replacements && on_replacements(peer)) peer_states.abort(peer, Errc::peer_restarted);
   }
 
-  /// Whether an access must be refused, since nothing has told the caller of the peer's restart. The refusal does.
-  bool take_unseen_restart(PeerIndex peer) {
-    if (restarted_unseen.empty() || !restarted_unseen.contains(peer))
-      return !queued_failures.empty() && take_unread_restart(peer);
-    warned_of_restart.insert(restarted_unseen.extract(peer));
-    queued_failures.erase(peer);
-    return true;
-  }
-
-  /// The same, for a peer whose failure was to tell the caller. Until it has been read, it is as if nothing had failed.
-  [[gnu::noinline]] bool take_unread_restart(PeerIndex peer) {
-    forget_read_failure(peer);
-    const auto failure = queued_failures.find(peer);
-    if (failure == queued_failures.end()) return false;
-    if (!failure->second.has_restarted) {
-      ended_unseen.insert(peer);
-      return false;
-    }
-    queued_failures.erase(failure);
-    sink.restart_told(peer);
-    return true;
-  }
-
-  void forget_read_failure(PeerIndex peer) {
-    if (queued_failures.contains(peer) && !sink.has_unread_failure(peer)) queued_failures.erase(peer);
-  }
-
-  void needs_no_refusal(PeerIndex peer) {
-    restarted_unseen.erase(peer);
-    queued_failures.erase(peer);
-  }
-
-  void forget_unseen(PeerIndex peer) {
-    ended_unseen.erase(peer);
-    restarted_unseen.erase(peer);
-  }
-
-  bool reads_no_events = false;
-  /// With `reads_no_events`, the peers whose last session ended without failing anything, so that nobody knows.
-  std::set<PeerIndex> ended_unseen;
-  /// With `reads_no_events`, the peers at which a new incarnation has been met without anything failing.
-  std::set<PeerIndex> restarted_unseen;
-  struct QueuedFailure {
-    bool has_restarted = false;
-  };
-  /// The peers that are in neither of those sets only because of a failure, which the caller may not have read yet.
-  std::map<PeerIndex, QueuedFailure> queued_failures;
-  /// The peers to which an access has failed since the incarnation that is there now had replaced another.
-  std::set<PeerIndex> warned_of_restart;
+  std::uint32_t replacements_seen = 0;  ///< The value of `unannounced_replacements` at the last record.
+  std::function<bool(PeerIndex)> on_replacements;
   /// For accesses that wait for a session, the incarnation that was meant when they were posted, if that has changed.
+  /// It is 0 if they meant several.
   std::map<PeerIndex, std::uint64_t> pinned_accesses;
-  /// From `session_opened` to `incarnation_met`: the peer, if its restart has been dealt with and must fail no more.
-  std::optional<PeerIndex> just_restarted;
   /// The peers whose last ping was for a restart that the application only suspected.
   std::set<PeerIndex> only_suspected;
   /// The peers whose last ping was for a restart whose new incarnation had been met. It may fail since that has ended.
@@ -180,6 +112,10 @@ Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->peer_states.attach(transport); }
 
+void Messenger::on_replacements(std::function<bool(PeerIndex)> end_sessions) {
+  parts_->on_replacements = std::move(end_sessions);
+}
+
 void Messenger::apply(const EndpointOptions& options) {
   if (options.deepest_queues) {
     parts_->requests.lift_limit_on_messages();
@@ -187,7 +123,6 @@ void Messenger::apply(const EndpointOptions& options) {
   }
   if (options.unlimited_copies) parts_->requests.lift_limit_on_copies_of_messages();
   if (options.halts_at_lost_message) parts_->requests.halt_at_lost_message();
-  parts_->reads_no_events = options.reads_no_events;
 }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data,
@@ -250,8 +185,6 @@ void Messenger::restart_suspected(PeerIndex peer) {
 }
 
 void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
-  // Accesses that wait for a session were posted before the caller knew, and must still fail if it is with another.
-  if (!parts_->has_unsent_accesses(peer)) parts_->forget_unseen(peer);
   parts_->only_suspected.erase(peer);
   parts_->successor_met.erase(peer);
   const bool is_successor = last_met == LastMet::successor || last_met == LastMet::unidentified;
@@ -274,57 +207,58 @@ void Messenger::successor_found(PeerIndex peer) {
 }
 
 void Messenger::pin_accesses(PeerIndex peer, std::uint64_t incarnation) {
-  if (incarnation != 0 && parts_->has_unsent_accesses(peer)) parts_->pinned_accesses.try_emplace(peer, incarnation);
+  if (incarnation == 0 || !parts_->has_unsent_accesses(peer)) return;
+  std::uint64_t& pinned = parts_->pinned_accesses.try_emplace(peer, incarnation).first->second;
+  if (pinned != incarnation) pinned = 0;
 }
 
-void Messenger::incarnation_met(PeerIndex peer, const Acquaintance& met) {
-  parts_->just_restarted.reset();
+void Messenger::incarnation_met(PeerIndex peer, std::uint64_t met, std::uint64_t meant) {
   const auto pinned = parts_->pinned_accesses.extract(peer);
-  if (pinned && pinned.mapped() != met.incarnation && parts_->has_unsent_accesses(peer))
-    parts_->fail_accesses_to_old_incarnation(peer);
-  if (met.draws_keys) parts_->needs_no_refusal(peer);
+  if (met == meant && (!pinned || pinned.mapped() == met)) return;
+  if (PeerState* peer_state = parts_->peer_states.find(peer)) Initiator::keep_from_chosen_keys(*peer_state);
 }
 
-const std::set<PeerIndex>& Messenger::warned_of_restart() const { return parts_->warned_of_restart; }
+void Messenger::fail_waiting_accesses(PeerIndex peer) {
+  if (!parts_->has_unsent_accesses(peer)) return;
+  PeerState& peer_state = *parts_->peer_states.find(peer);
+  const bool was_pinged = parts_->requests.fail_all(peer_state, Errc::peer_restarted) != 0;
+  parts_->peer_states.tidy(peer_state);
+  if (was_pinged) (void)parts_->initiator.ping(peer);
+}
+
+// The event counts the injects that have failed with the accesses to the old incarnation.
+void Messenger::report_restart(PeerIndex peer) {
+  PeerEvent event{.kind = PeerEvent::Kind::restarted};
+  if (PeerState* peer_state = parts_->peer_states.find(peer)) {
+    event.lost_injects = peer_state->requests.lost_injects;
+    peer_state->requests.lost_injects = 0;
+    if (event.lost_injects != 0) parts_->peer_states.tidy(*peer_state);
+  }
+  parts_->sink.peer_changed(event, peer);
+}
 
 std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
 
 void Messenger::send_held_answers() { parts_->responder.replies().answers().send_held(); }
 
-void Messenger::forget_warning(PeerIndex peer) { parts_->warned_of_restart.erase(peer); }
-
-void Messenger::await_reading_of_restart(PeerIndex peer) { parts_->queued_failures[peer].has_restarted = true; }
-
-void Messenger::forget_queued_failure(PeerIndex peer) { parts_->queued_failures.erase(peer); }
-
-void Messenger::named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
-                                         bool restart_was_reported) {
-  if (met.incarnation == named) return parts_->forget_unseen(peer);
-  if (parts_->just_restarted != peer) parts_->fail_accesses_to_old_incarnation(peer);
-  if (met.draws_keys) parts_->needs_no_refusal(peer);
-  if (!restart_was_reported) parts_->report_restart(peer);
-}
+void Messenger::set_if_key_is_chosen(Errc refusal) { parts_->initiator.set_if_key_is_chosen(refusal); }
 
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
-  if (parts_->take_unseen_restart(from)) return Errc::peer_restarted;
   return parts_->initiator.read(from, source, buffer, options);
 }
 
 Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                         Posting posting) {
-  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
 
 Status Messenger::accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
                              const SendOptions& options, std::uint64_t digest) {
-  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
   return parts_->initiator.accumulate(to, target, data, how, options, digest);
 }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
                                                     const SendOptions& options, Posting posting) {
-  if (parts_->take_unseen_restart(to)) return Errc::peer_restarted;
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
 
@@ -436,6 +370,7 @@ void Messenger::released(std::uint64_t loan) {
   PeerStates& peer_states = parts_->peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
+  parts_->heed_replacements(peer);
   if (parts_->matcher.deliveries().has_doubts()) [[unlikely]] {
     parts_->matcher.deliveries().heard_from(*peer_state);
   }
@@ -447,6 +382,7 @@ void Messenger::released(std::uint64_t loan) {
 
 Landing Messenger::landing(PeerIndex peer) {
   PeerState* peer_state = parts_->peer_states.find(peer);
+  parts_->heed_replacements(peer);
   return peer_state ? RecordInput(*parts_, *peer_state).landing() : Landing{nullptr, kMaxRecordPayload};
 }
 
@@ -492,38 +428,19 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
-  parts_->just_restarted.reset();
-  const bool was_unseen = parts_->ended_unseen.erase(peer) != 0;
   if (!new_incarnation) return;
-  if (parts_->queued_failures.contains(peer)) await_reading_of_restart(peer);
-  if (was_unseen) parts_->fail_accesses_to_old_incarnation(parts_->just_restarted.emplace(peer));
   parts_->matcher.returned().note_restart(peer);
   if (parts_->requests.is_pinging(peer) && parts_->successor_met.erase(peer) != 0)
     parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
-  parts_->report_restart(peer);
+  report_restart(peer);
 }
 
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
-  if (parts_->reads_no_events) {
-    const auto fails_something = [&](const PeerState& peer_state) {
-      return Requests::would_report_failure(peer_state, reason) || TagMatcher::waiting_on(peer_state);
-    };
-    if (parts_->peer_states.inspect(peer, fails_something)) {
-      parts_->forget_read_failure(peer);
-      parts_->queued_failures[peer].has_restarted |= parts_->restarted_unseen.contains(peer);
-      parts_->forget_unseen(peer);
-    } else {
-      parts_->ended_unseen.insert(peer);
-    }
-  }
   const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
-  parts_->warned_of_restart.erase(peer);
-  if (reason == Errc::peer_restarted && parts_->peer_states.inspect(peer, Parts::has_accesses))
-    parts_->warned_of_restart.insert(peer);
   parts_->pinned_accesses.erase(peer);
   parts_->responder.forget_peer(peer);
   parts_->requests.unbar_fences(peer);

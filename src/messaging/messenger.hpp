@@ -3,8 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "messaging/pending.hpp"
@@ -43,6 +43,9 @@ class Messenger final : public TransportClient {
   /// Connects the transport. Call it once, before all else. With several transports, pass a router that picks one by
   /// peer.
   void attach(TransportNotes& transport);
+  /// Has `end_sessions` called before a peer's record is used, if `unannounced_replacements` has changed. It must abort
+  /// the sessions with replaced incarnations, and return whether that peer's was one.
+  void on_replacements(std::function<bool(PeerIndex)> end_sessions);
   /// Applies the options that concern messaging. Call it before the first post, or never.
   void apply(const EndpointOptions& options);
 
@@ -86,25 +89,22 @@ class Messenger final : public TransportClient {
   /// Call in place of `told_of_restart` if the application cannot tell. Adopted messages stay, even if their session
   /// fails the `ping`.
   void restart_suspected(PeerIndex peer);
-  /// Call once a session has shown whether the incarnation that the application named is the one that is there. If it
-  /// is not, that is a restart, though the old one was never met.
-  void named_incarnation_sought(PeerIndex peer, std::uint64_t named, const Acquaintance& met,
-                                bool restart_was_reported);
-  /// Makes the reads, writes and atomics that wait for a session fail unless it is with this incarnation. 0 means any.
+  /// Call before the peer comes to mean another than this incarnation, so that the reads, writes and atomics that wait
+  /// for a session still mean this one. 0 means any.
   void pin_accesses(PeerIndex peer, std::uint64_t incarnation);
-  /// Call after `session_opened`, and after any `named_incarnation_sought` for that session.
-  void incarnation_met(PeerIndex peer, const Acquaintance& met);
-  /// The peers of whose present incarnation the caller has been told by an access that failed with `peer_restarted`.
-  const std::set<PeerIndex>& warned_of_restart() const;
-  void forget_warning(PeerIndex peer);
+  /// Call after `session_opened`. Unless the accesses that have waited mean the incarnation that was met, they reach no
+  /// region whose key was chosen.
+  void incarnation_met(PeerIndex peer, std::uint64_t met, std::uint64_t meant);
+  /// If an access waits for the session that has just opened, fails all that waits with `peer_restarted`.
+  void fail_waiting_accesses(PeerIndex peer);
+  /// Raises the event `restarted`. Call it for a restart that `session_opened` does not tell of.
+  void report_restart(PeerIndex peer);
   /// See `Answers::send_held`.
   void send_held_answers();
   /// See `Initiator::take_revoker`.
   std::optional<PeerIndex> take_revoker();
-  /// Makes the next access be refused if the failure that tells of the peer's restart is still unread by then.
-  void await_reading_of_restart(PeerIndex peer);
-  /// Call when the application has shown that it knows of the peer's new incarnation, whatever it has read.
-  void forget_queued_failure(PeerIndex peer);
+  /// See `Initiator::set_if_key_is_chosen`.
+  void set_if_key_is_chosen(Errc refusal);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

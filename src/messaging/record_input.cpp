@@ -19,6 +19,8 @@ bool plausible(const Failed& control_message) {
   switch (control_message.code) {
     case Errc::truncated:
     case Errc::bad_key:
+    case Errc::peer_restarted:
+    case Errc::ambiguous_restart:
     case Errc::revoked:
     case Errc::out_of_bounds:
     case Errc::access_denied:

@@ -107,6 +107,9 @@ struct RmaFields {
   std::uint32_t id;
   RegionKey key;
   std::uint64_t offset;
+  /// The error with which to refuse it if the region's key was chosen, since every incarnation may choose the same. It
+  /// is `ok` if the initiator's program has named the incarnation with which it has this session.
+  Errc if_key_is_chosen = Errc::ok;
 };
 
 struct AtomicFields {
@@ -124,8 +127,8 @@ struct AccumulateFields {
   };
 
   AtomicOp op;
-  AtomicType type;
-  std::uint8_t has_tally;
+  AtomicType type : 7;
+  std::uint8_t has_tally : 1;
   Word tally;
   Word digest_at;
   std::uint64_t digest;  ///< That of the values, or 0 if they may differ from those that began the tally.

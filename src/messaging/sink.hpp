@@ -36,10 +36,6 @@ class Sink {
   virtual void operations_moved(PeerIndex /*peer*/) {}
   /// Whether so many completions lie unread that peers must not add any of their own, such as those of remote writes.
   virtual bool completions_piled_up() const { return false; }
-  /// Whether a failure of an operation with the peer may still lie unread.
-  virtual bool has_unread_failure(PeerIndex /*peer*/) const { return false; }
-  /// Called when an access is refused because that failure was unread. The caller then knows of the restart.
-  virtual void restart_told(PeerIndex /*peer*/) {}
   /// Called when a message has been parked whole, so that only the application's return can complete its receive.
   virtual void needs_caller() {}
 };

@@ -40,7 +40,6 @@ struct Options {
   std::function<Duration()> time_suspended = [] { return Duration::zero(); };
   /// Returns a time that has been reached. It is later than that of the pass if the process was paused within the pass.
   std::function<Time()> time_reached = [] { return Time{}; };
-  bool draws_keys = false;  ///< As in `EndpointOptions`.
   /// Whether every peer is known to have been running, so that a vacant address means an exit and not a late start.
   bool peers_have_started = false;
   /// The number of the job's epoch, which each recovery raises. `job_key` must be the key of that epoch.

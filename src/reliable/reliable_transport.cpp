@@ -126,7 +126,7 @@ class ReliableTransport final : public Transport {
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Session* session = sessions_.find(peer);
     if (session == nullptr) return {};
-    return {session->peer_incarnation, session->usable(), session->peer_draws_keys != 0};
+    return {session->peer_incarnation, session->usable()};
   }
   std::uint64_t incarnation() const override { return sessions_.incarnation(); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {

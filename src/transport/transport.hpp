@@ -195,7 +195,6 @@ struct PathState {
 struct Acquaintance {
   std::uint64_t incarnation = 0;  ///< As in `Endpoint::incarnation`, or 0 if there has been no session.
   bool in_session = false;
-  bool draws_keys = false;  ///< Whether the peer of the open session has said so. See `EndpointOptions`.
 };
 
 class Transport : public TransportNotes {

@@ -16,7 +16,6 @@ constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
 constexpr unsigned kIntroduction = 0x80;
-constexpr unsigned kDrawsKeys = 1;  // Beside the size of packets.
 
 bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
@@ -52,7 +51,7 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<8>(hello.seat)
       .put<2>(shortened(hello.to).port)
       .put<4>(std::bit_cast<std::uint32_t>(hello.age))
-      .put<2>((hello.packet_bytes & ~kDrawsKeys) | (hello.draws_keys ? kDrawsKeys : 0))
+      .put<2>(hello.packet_bytes)
       .put<kEpochBytes>(hello.epoch);
   std::copy_n(signature_of_hello(packet, job_key).begin(), kHelloSignatureBytes, &packet[kHelloSignedEnd]);
   add_checksum(packet);
@@ -86,9 +85,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.seat = reader.get<8>();
   hello.to = {.ip = {}, .port = static_cast<std::uint16_t>(reader.get<2>())};
   hello.age = std::bit_cast<EndpointAge>(static_cast<std::uint32_t>(reader.get<4>()));
-  const auto size_and_flag = reader.get<2>();
-  hello.packet_bytes = static_cast<std::uint16_t>(size_and_flag & ~kDrawsKeys);
-  hello.draws_keys = (size_and_flag & kDrawsKeys) != 0;
+  hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
   hello.epoch = static_cast<std::uint32_t>(reader.get<kEpochBytes>());
   return hello;
 }

@@ -39,7 +39,6 @@ struct Hello {
   /// Whether this opens a first session without a round trip (0-RTT): the sender has worked `echo` out for itself.
   bool introduction = false;
   bool padded = false;
-  bool draws_keys = false;  ///< As in the sender's `EndpointOptions`.
   /// Whether this opens nothing, but tells the receiver, whose nonce it echoes, that its incarnation has been replaced.
   bool dismissal = false;
 

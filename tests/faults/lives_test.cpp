@@ -39,8 +39,8 @@ struct Place {
   Life* first_met = nullptr;  ///< By the program's vector, since the place was listed.
   Life* unknown_old_life = nullptr;
   std::set<Life*> ever_met{};
-  std::array<Life*, 4> last_met{};   ///< By each endpoint.
-  std::array<Life*, 2> warned_of{};  ///< The occupant that made an access of each of the vector's endpoints fail.
+  std::array<Life*, 4> last_met{};  ///< By each endpoint.
+  Life* accepted = nullptr;         ///< The occupant for which the program last forgot its keys.
   /// What becomes of each life that was said to restart here while nobody answered, once another is met.
   std::map<Life*, Life::Standing> announced{};
 
@@ -113,7 +113,8 @@ class Model {
     const bool names = draw(2) == 0;
     tell(place, names ? "inserted by name" : "inserted");
     AddressVector& peers = program_.peers;
-    list(place, names ? peers.insert(place.address, place.occupant->incarnation()) : peers.insert(place.address),
+    const std::uint64_t unless_named = place.named == nullptr ? Identity::kFirst : 0;
+    list(place, peers.insert(Identity(place.address, names ? place.occupant->incarnation() : unless_named)),
          names ? place.occupant : nullptr);
   }
 
@@ -200,25 +201,26 @@ class Model {
     };
     const Status status = attempt();
     if (status.ok()) {
-      EXPECT_TRUE(place.meant() == nullptr || place.meant() == &life || place.warned_of[from] == &life)
+      EXPECT_TRUE(place.meant() == nullptr || place.meant() == &life || place.accepted == &life)
           << "a write has landed in life " << life.number << ", and nothing has told of that";
     } else {
-      place.warned_of[from] = &life;
       const bool knows_no_other =
           place.last_met[from] == nullptr && (place.meant() == nullptr || place.meant() == &life);
       EXPECT_FALSE(knows_no_other) << "a write has failed needlessly";
-      // The first failure may have told of an earlier restart.
-      const bool has_met_another = place.last_met[from] != nullptr && place.last_met[from] != &life;
-      EXPECT_TRUE(attempt().ok() || (has_met_another && attempt().ok()));
+      EXPECT_TRUE(place.meant() == nullptr || place.meant() == &life || place.accepted == &life || !attempt().ok())
+          << "a second write has landed in life " << life.number;
+      program_.peers.forget_keys(*place.peer).check();
+      place.accepted = &life;
+      EXPECT_EQ(attempt(), Errc::ok);
     }
     meet(place, from);
   }
 
   const Settings settings_;
   std::mt19937 random_;
-  Node program_{settings_, {.reads_no_events = true}}, other_domain_{settings_}, bystander_{settings_};
+  Node program_{settings_}, other_domain_{settings_}, bystander_{settings_};
   AddressVector other_vector_{program_.domain};
-  Endpoint same_vector_{program_.domain, program_.peers, program_.queue, {.reads_no_events = true}};
+  Endpoint same_vector_{program_.domain, program_.peers, program_.queue};
   Endpoint same_domain_{program_.domain, other_vector_, program_.queue};
   std::array<Endpoint*, 4> endpoints_{&program_.endpoint, &same_vector_, &same_domain_, &other_domain_.endpoint};
   std::array<Place, kPlaces> places_;

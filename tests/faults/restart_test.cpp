@@ -1,6 +1,4 @@
 // P5: a process that comes back on the same address is a new incarnation, also when it comes back on another route.
-#include <poll.h>
-
 #include <thread>
 
 #include "faults/scene.hpp"
@@ -367,7 +365,7 @@ TEST_P(Replaced, ANewcomerInPlaceOfANamedSecondLifeIsTakenBackOnceItIsNamed) {
 
 TEST_P(Replaced, AWriteForOneThatAnotherEndpointHasMetDoesNotLandInASuccessorThatChoseItsKey) {
   const Address address = old_incarnation.endpoint.address();
-  survivor.peers.insert(address);
+  survivor.peers.insert(address, Identity::kFirst);
   survivor.endpoint.receive(kAnyPeer, kOld, {}).check();
   ASSERT_EQ(send_to(old_incarnation, survivor), Errc::ok);
   survivor.next();
@@ -375,8 +373,10 @@ TEST_P(Replaced, AWriteForOneThatAnotherEndpointHasMetDoesNotLandInASuccessorTha
   Node successor(settings, {address});
   std::uint64_t memory = 0;
   const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
-  Endpoint writer(survivor.domain, survivor.peers, survivor.queue, {.reads_no_events = true});
-  EXPECT_EQ(survivor.outcome(writer.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  Endpoint writer(survivor.domain, survivor.peers, survivor.queue);
+  for (int i = 0; i < 2; ++i)
+    EXPECT_EQ(survivor.outcome(writer.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  survivor.peers.restarted(kOther, address).check();
   EXPECT_EQ(survivor.outcome(writer.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
 }
 
@@ -387,8 +387,10 @@ TEST_P(Replaced, AWriteForOneThatWasOnlyNamedDoesNotLandInASuccessorThatChoseIts
   Node successor(settings, {address});
   std::uint64_t memory = 0;
   const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
-  EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  for (int i = 0; i < 2; ++i)
+    EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
   EXPECT_EQ(memory, 0U);
+  survivor.peers.insert(successor.endpoint.identity());
   EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
 }
 
@@ -661,11 +663,11 @@ TEST_P(Replaced, TheStaleSessionOfAClosingEndpointGetsNoSuccessorRefused) {
   EXPECT_EQ(send_to(successor, other_domain), Errc::ok);
 }
 
-TEST_P(Replaced, AnEndpointThatIsOpenedAfterAnAccessHasFailedReachesTheSuccessorAndNoLaterLife) {
+TEST_P(Replaced, AnEndpointThatIsOpenedAfterTheKeysWereForgottenReachesTheSuccessorAndNoLaterLife) {
   for (const bool is_named : {false, true}) {
     Node client(settings), first_life(settings);
     const Address address = first_life.endpoint.address();
-    client.peers.insert(address, is_named ? first_life.endpoint.incarnation() : 0);
+    client.peers.insert(address, is_named ? first_life.endpoint.incarnation() : Identity::kFirst);
     client.endpoint.receive(kAnyPeer, kOld, {}).check();
     ASSERT_EQ(send_to(first_life, client), Errc::ok);
     client.next();
@@ -676,10 +678,11 @@ TEST_P(Replaced, AnEndpointThatIsOpenedAfterAnAccessHasFailedReachesTheSuccessor
       std::uint64_t memory = 0;
       const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
       const auto write_anew = [&] {
-        client.endpoint = Endpoint(client.domain, client.peers, client.queue, {.reads_no_events = true});
+        client.endpoint = Endpoint(client.domain, client.peers, client.queue);
         return client.outcome(client.endpoint.write(kOther, region.remote(), bytes_of(kNew)));
       };
-      EXPECT_EQ(write_anew(), Errc::peer_restarted);
+      for (int i = 0; i < 2; ++i) EXPECT_EQ(write_anew(), Errc::peer_restarted);
+      client.peers.forget_keys(kOther).check();
       for (int i = 0; i < 2; ++i) EXPECT_EQ(write_anew(), Errc::ok);
     }
   }
@@ -707,7 +710,7 @@ TEST_P(Replaced, NewEndpointsReachANamedLifeThoughAnEarlierOneWasTakenForItsSucc
 TEST_P(Replaced, AnEndpointThatIsOpenedAfterTheWarnedOneHasClosedReachesTheSuccessor) {
   survivor.peers.insert(new_incarnation.endpoint.address(), old_incarnation.endpoint.incarnation());
   std::uint64_t memory = 0;
-  const MemoryRegion region(new_incarnation.domain, bytes_of(memory), {.key = RegionKey{7}});
+  const MemoryRegion region(new_incarnation.domain, bytes_of(memory));
   for (const Errc expected : {Errc::peer_restarted, Errc::ok}) {
     EXPECT_EQ(survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew))), expected);
     survivor.endpoint.close();
@@ -718,7 +721,7 @@ TEST_P(Replaced, AnEndpointThatIsOpenedAfterTheWarnedOneHasClosedReachesTheSucce
 TEST_P(Replaced, NewEndpointsReachTheSuccessorAfterAnAccessHasFailedDuringClosing) {
   survivor.peers.insert(new_incarnation.endpoint.address(), old_incarnation.endpoint.incarnation());
   std::uint64_t memory = 0;
-  const MemoryRegion region(new_incarnation.domain, bytes_of(memory), {.key = RegionKey{7}});
+  const MemoryRegion region(new_incarnation.domain, bytes_of(memory));
   const auto write_and_close = [&] {
     survivor.endpoint = Endpoint(survivor.domain, survivor.peers, survivor.queue);
     const Status posted = survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew));
@@ -747,136 +750,112 @@ TEST_P(Replaced, AnIdleEndpointThatKnowsOnlyAnEarlierSuccessorKeepsNoNewOneFromT
     return survivor.outcome(survivor.endpoint.write(kOther, region.remote(), bytes_of(kNew)));
   };
   EXPECT_EQ(write_anew(), Errc::peer_restarted);
+  survivor.peers.forget_keys(kOther).check();
   survivor.endpoint.close();
   EXPECT_EQ(write_anew(), Errc::ok);
 }
 
-/// A caller that reads no events, and a successor that has chosen its predecessor's key.
-class UnreadFailure : public testing::TestWithParam<const char*> {
+/// Every incarnation of the owner has a region under one chosen key, and another under a key that was drawn.
+class ChosenKey : public testing::TestWithParam<const char*> {
  protected:
-  Status write(Endpoint& endpoint) { return endpoint.write(kOther, region.remote(), bytes_of(kNew)); }
+  Status post(Endpoint& endpoint) { return endpoint.write(kOther, chosen.remote(), bytes_of(kNew)); }
+  Status write() { return client.outcome(post(client.endpoint)); }
 
-  static void await_unread_completion(CompletionQueue& queue) {
-    pollfd readable{queue.descriptor(), POLLIN, 0};
-    ASSERT_EQ(poll(&readable, 1, 60'000), 1);
+  void restart_owner() {
+    owner.endpoint.close();
+    owner.endpoint = Endpoint(owner.domain, owner.peers, owner.queue, {.address = address});
   }
 
-  void fail_a_write_unread() {
-    client.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
-    write(client.endpoint).check();
-    await_unread_completion(client.queue);
+  void greet_client() {
+    Request greeting = client.endpoint.async_receive(kAnyPeer, kNew, {});
+    owner.finish(owner.endpoint.send(owner.peers.insert(client.endpoint.address()), kNew, {}));
+    greeting.wait().check();
+  }
+
+  void expect_every_kind_refused(Errc refusal) {
+    std::uint64_t got = 0;
+    Endpoint& endpoint = client.endpoint;
+    const RemoteAddress place = chosen.remote();
+    EXPECT_EQ(write(), refusal);
+    EXPECT_EQ(client.outcome(endpoint.read(kOther, place, bytes_of(got))), refusal);
+    EXPECT_EQ(client.outcome(endpoint.fetch_add<std::uint64_t>(kOther, place, 1, got)), refusal);
+    EXPECT_EQ(client.outcome(endpoint.accumulate(kOther, place, bytes_of(kNew), {.type = AtomicType::u64})), refusal);
+    EXPECT_EQ(client.outcome(endpoint.write(kOther, drawn.remote(), bytes_of(kNew))), Errc::ok);
+    owner.domain.progress();
+    EXPECT_EQ(chosen.as<std::uint64_t>()[0], 0U);
   }
 
   const Settings settings = private_settings(GetParam());
-  Node client{settings, {.reads_no_events = true}}, successor{settings};
-  std::uint64_t memory = 0;
-  const MemoryRegion region{successor.domain, bytes_of(memory), {.key = RegionKey{7}}};
+  Node client{settings}, owner{settings};
+  const Address address = owner.endpoint.address();
+  const MemoryRegion chosen = owner.domain.allocate(8, {.key = RegionKey{7}}), drawn = owner.domain.allocate(8);
 };
-INSTANTIATE_TEST_SUITE_P(Over, UnreadFailure, testing::Values("shm", "udp"),
-                         [](const auto& each) { return each.param; });
+INSTANTIATE_TEST_SUITE_P(Over, ChosenKey, testing::Values("shm", "udp"), [](const auto& each) { return each.param; });
 
-TEST_P(UnreadFailure, TheNextAccessIsRefusedOnce) {
-  fail_a_write_unread();
-  EXPECT_EQ(write(client.endpoint), Errc::peer_restarted);
-  write(client.endpoint).check();
-  EXPECT_EQ(client.next().status, Errc::peer_restarted);
-  EXPECT_EQ(client.next().status, Errc::ok);
-}
-
-TEST_P(UnreadFailure, OneInARequestTellsOnlyOnceThatIsWaitedFor) {
-  for (const bool is_waited_for : {false, true}) {
-    Node writer(settings, {.reads_no_events = true});
-    writer.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
-    Request first = writer.endpoint.async_write(kOther, region.remote(), bytes_of(kNew));
-    while (!first.test()) std::this_thread::yield();
-    EXPECT_TRUE(!is_waited_for || first.wait().status == Errc::peer_restarted);
-    EXPECT_EQ(writer.outcome(write(writer.endpoint)), is_waited_for ? Errc::ok : Errc::peer_restarted);
-    EXPECT_EQ(writer.outcome(write(writer.endpoint)), Errc::ok);
-  }
-}
-
-TEST_P(UnreadFailure, OneThatIsDestroyedUnreadTellsNoEndpoint) {
-  enum Way { request, other_endpoints_request, other_endpoints_queue };
-  for (const Way way : {request, other_endpoints_request, other_endpoints_queue}) {
-    for (const bool is_read : {false, true}) {
-      SCOPED_TRACE(testing::Message() << "way " << way << ", read " << is_read);
-      Node writer(settings, {.reads_no_events = way == request});
-      writer.peers.insert(successor.endpoint.address(), ~successor.endpoint.incarnation());
-      if (way == other_endpoints_queue) {
-        CompletionQueue queue(writer.domain);
-        Endpoint first(writer.domain, writer.peers, queue);
-        write(first).check();
-        await_unread_completion(queue);
-        EXPECT_TRUE(!is_read || queue.next().value().status == Errc::peer_restarted);
-      } else {
-        Request first = writer.endpoint.async_write(kOther, region.remote(), bytes_of(kNew));
-        while (!first.test()) std::this_thread::yield();
-        EXPECT_TRUE(!is_read || first.wait().status == Errc::peer_restarted);
-      }
-      if (way != request) writer.endpoint = Endpoint(writer.domain, writer.peers, writer.queue);
-      EXPECT_EQ(writer.outcome(write(writer.endpoint)), is_read ? Errc::ok : Errc::peer_restarted);
-      EXPECT_EQ(writer.outcome(write(writer.endpoint)), Errc::ok);
-    }
-  }
-}
-
-TEST_P(UnreadFailure, ANewEndpointsAccessIsRefusedOnce) {
-  fail_a_write_unread();
-  client.endpoint.close();
-  CompletionQueue queue(client.domain);
-  Endpoint second(client.domain, client.peers, queue);
-  EXPECT_EQ(write(second), Errc::peer_restarted);
-  second = Endpoint(client.domain, client.peers, queue);
-  write(second).check();
-  EXPECT_EQ(queue.next(kPatience).value().status, Errc::ok);
-}
-
-TEST_P(UnreadFailure, NothingIsRefusedOnceItHasBeenRead) {
-  fail_a_write_unread();
-  Endpoint second(client.domain, client.peers, client.queue);
-  EXPECT_EQ(client.next().status, Errc::peer_restarted);
-  for (Endpoint* endpoint : {&client.endpoint, &second}) EXPECT_EQ(client.outcome(write(*endpoint)), Errc::ok);
-}
-
-TEST_P(UnreadFailure, NothingIsRefusedOnceTheProgramHasSaidRestarted) {
-  fail_a_write_unread();
-  Endpoint earlier(client.domain, client.peers, client.queue);
-  client.peers.restarted(kOther, successor.endpoint.address()).check();
-  Endpoint later(client.domain, client.peers, client.queue);
-  for (Endpoint* endpoint : {&client.endpoint, &earlier, &later}) EXPECT_EQ(write(*endpoint), Errc::ok);
-  EXPECT_EQ(client.next().status, Errc::peer_restarted);
-  client.finish(3);
-}
-
-TEST_P(UnreadFailure, OneThatCameWithTheOldLifesEndLetsNoAccessThroughEither) {
-  const Address address = successor.endpoint.address();
+TEST_P(ChosenKey, AnAddressAloneReachesNoneUntilTheCallerSaysWhomItMeans) {
   client.peers.insert(address);
+  expect_every_kind_refused(Errc::ambiguous_restart);
+  const Identity first = Identity::parse(address.to_string() + "@First").value();
+  EXPECT_EQ(first.to_string(), address.to_string() + "@first");
+  client.peers.insert(first);
+  EXPECT_EQ(write(), Errc::ok);
+}
+
+TEST_P(ChosenKey, ASuccessorsIsRefusedThoughEveryFailureIsReadAndTheOldNameIsGivenAgain) {
+  for (const std::uint64_t name : {Identity::kFirst, owner.endpoint.incarnation()}) {
+    client.peers.insert(address, name);
+    if (name == Identity::kFirst) {
+      greet_client();
+      restart_owner();
+      greet_client();
+    }
+    expect_every_kind_refused(Errc::peer_restarted);
+    client.peers.insert(address, name);
+    client.endpoint = Endpoint(client.domain, client.peers, client.queue);
+    expect_every_kind_refused(Errc::peer_restarted);
+  }
+}
+
+TEST_P(ChosenKey, AFailureAtTheOldLifesEndLetsNoAccessThrough) {
+  client.peers.insert(address, Identity::kFirst);
   for (const bool speaks_first : {false, true}) {
-    client.finish(write(client.endpoint));
+    EXPECT_EQ(write(), Errc::ok);
     client.endpoint.receive(kOther, kOld, {}).check();
-    successor.endpoint.close();
-    await_unread_completion(client.queue);
-    successor.endpoint = Endpoint(successor.domain, successor.peers, successor.queue, {.address = address});
-    if (speaks_first) {
-      client.endpoint.receive(kAnyPeer, kNew, {}, {.quiet = true}).check();
-      successor.finish(successor.endpoint.send(successor.peers.insert(client.endpoint.address()), kNew, {}));
-    }
-    const Status posted = write(client.endpoint);
+    restart_owner();
     EXPECT_EQ(client.next().status, Errc::peer_closed);
-    EXPECT_EQ(client.outcome(posted), Errc::peer_restarted) << "speaks first: " << speaks_first;
+    if (speaks_first) greet_client();
+    for (int i = 0; i < 2; ++i) EXPECT_EQ(write(), Errc::peer_restarted) << speaks_first;
+    client.peers.restarted(kOther, address).check();
   }
 }
 
-TEST_P(UnreadFailure, OneThatReachesNoQueueTellsOfNothing) {
-  const Address address = successor.endpoint.address();
-  client.peers.insert(address);
-  client.finish(write(client.endpoint));
-  successor.endpoint.close();
-  client.endpoint.inject(kOther, kOld, {}).check();
-  std::this_thread::sleep_for(200ms);  // It fails meanwhile.
-  successor.endpoint = Endpoint(successor.domain, successor.peers, successor.queue, {.address = address});
-  EXPECT_EQ(client.outcome(write(client.endpoint)), Errc::peer_restarted);
-  EXPECT_EQ(client.outcome(write(client.endpoint)), Errc::ok);
+TEST_P(ChosenKey, EachWayToNameTheSuccessorAdmitsEveryEndpointButNothingThatWasPostedBefore) {
+  const std::vector<std::function<void()>> ways{
+      [&] { client.peers.insert(owner.endpoint.identity()); },
+      [&] { client.peers.restarted(kOther, owner.endpoint.identity()).check(); },
+      [&] { client.peers.restarted(kOther, address).check(); }, [&] { client.peers.forget_keys(kOther).check(); }};
+  client.peers.insert(owner.endpoint.identity());
+  Endpoint idle(client.domain, client.peers, client.queue);
+  greet_client();
+  for (const auto& name_successor : ways) {
+    SCOPED_TRACE(&name_successor - ways.data());
+    restart_owner();
+    greet_client();
+    client.endpoint.write(kOther, chosen.remote(), bytes_of(kOld), {.more = true}).check();
+    name_successor();
+    EXPECT_EQ(client.next().status, Errc::peer_restarted);
+    Endpoint later(client.domain, client.peers, client.queue);
+    for (Endpoint* endpoint : {&client.endpoint, &idle, &later}) EXPECT_EQ(client.outcome(post(*endpoint)), Errc::ok);
+  }
+}
+
+TEST_P(ChosenKey, ForgettingTheKeysOfALivePeerAdmitsNoLaterLife) {
+  client.peers.insert(address, Identity::kFirst);
+  greet_client();
+  client.peers.forget_keys(kOther).check();
+  restart_owner();
+  greet_client();
+  expect_every_kind_refused(Errc::peer_restarted);
 }
 
 TEST_P(Replaced, ANamedLifeCannotBeEnabledWhileAnEarlierOneHasItsAddress) {
@@ -951,7 +930,7 @@ TEST_P(Replaced, AWriteThatWaitsForASessionKeepsItsMeaningWhateverBecomesOfTheNa
   for (const bool was_met : {false, true}) {
     for (const Change& change : changes) {
       SCOPED_TRACE(testing::Message() << "met " << was_met << ", change " << &change - changes.data());
-      Node writer(settings, {.reads_no_events = true}), first_life(settings);
+      Node writer(settings), first_life(settings);
       const Address address = first_life.endpoint.address();
       writer.peers.insert(address, first_life.endpoint.incarnation());
       for (int i = 0; i < 2; ++i) writer.endpoint.receive(kAnyPeer, kOld, {}).check();
@@ -972,7 +951,7 @@ TEST_P(Replaced, AWriteThatWaitsForASessionKeepsItsMeaningWhateverBecomesOfTheNa
 
 TEST_P(Replaced, OneRestartFailsOneAccessThoughTheNameIsOutOfDateToo) {
   const Address address = old_incarnation.endpoint.address();
-  Node writer(settings, {.reads_no_events = true});
+  Node writer(settings);
   writer.peers.insert(address);
   for (int i = 0; i < 2; ++i) writer.endpoint.receive(kAnyPeer, kOld, {}).check();
   ASSERT_EQ(send_to(old_incarnation, writer), Errc::ok);
@@ -984,6 +963,7 @@ TEST_P(Replaced, OneRestartFailsOneAccessThoughTheNameIsOutOfDateToo) {
   std::uint64_t memory = 0;
   const MemoryRegion region(successor.domain, bytes_of(memory), {.key = RegionKey{7}});
   EXPECT_EQ(writer.outcome(writer.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::peer_restarted);
+  writer.peers.forget_keys(kOther).check();
   EXPECT_EQ(writer.outcome(writer.endpoint.write(kOther, region.remote(), bytes_of(kNew))), Errc::ok);
 }
 

@@ -73,19 +73,6 @@ TEST_F(Dissector, RecognisesAConversationThatBeginsWithAnyHello) {
   }
 }
 
-TEST_F(Dissector, ShowsWhetherKeysAreDrawn) {
-  for (const bool draws_keys : {false, true}) {
-    const auto packet = wire::sign({.packet_bytes = 1472, .draws_keys = draws_keys}, Secret::from_text("key"));
-    const ShellResult result = job_script(fmt::format(R"(
-      echo 0 {:02x} | text2pcap -q -u 40000,40001 - $dir/capture
-      cp {}/tools/wireshark/sennit.lua $dir; chmod -R a+rX $dir
-      HOME=$dir setpriv --reuid 65534 tshark -X lua_script:$dir/sennit.lua -r $dir/capture -T fields -e frame.protocols \
-        -Y 'sennit.hello.draws_keys == {:d}')",
-                                                      fmt::join(packet, " "), SENNIT_SOURCE_DIR, draws_keys));
-    EXPECT_NE(result.output.find("udp:sennit"), std::string::npos) << draws_keys << ": " << result;
-  }
-}
-
 TEST_F(Dissector, DecodesTheHeadersOfEncryptedPackets) {
   expect_decoded("SENNIT_ENCRYPT=on", {"sennit.hello.encrypts == 1", "sennit.sealed && sennit.retransmission == 1"});
 }

@@ -31,7 +31,7 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
     std::uint64_t before = 0;
     for (std::uint64_t incarnation = 0; incarnation < 300; ++incarnation) {
       Node node(settings, {}, Tap::with(garble));
-      const Peer peer = node.peers.insert(victim.address());
+      const Peer peer = node.peers.insert(victim.address(), Identity::kFirst);
       for (const RemoteAddress place :
            {Victim::kGuessable, Victim::kForPeers, Victim::kForPeers + ((1 << 20) - incarnation)}) {
         node.endpoint.write(peer, place, data).check();
@@ -83,7 +83,7 @@ TEST(Insider, CannotFillAQueueThatNobodyReads) {
   Victim victim(settings);
   Process writer([&](const Channel& test) {
     Node node(settings);
-    const Peer peer = node.peers.insert(victim.address());
+    const Peer peer = node.peers.insert(victim.address(), Identity::kFirst);
     const auto write = [&](std::size_t count) {
       for (std::size_t i = 0; i < count; ++i) node.endpoint.write(peer, Victim::kForPeers, {}, {.data = 1}).check();
     };

@@ -56,7 +56,7 @@ TEST_P(Outsider, AnotherJobIsRefusedEverything) {
   Process([&](const Channel&) {
     settings.key = "another job's key";
     Node node(settings);
-    const Peer peer = node.peers.insert(victim.address());
+    const Peer peer = node.peers.insert(victim.address(), Identity::kFirst);
     std::uint64_t word = 0;
     EXPECT_EQ(node.outcome(node.endpoint.send(peer, 0, bytes_of(word))), Errc::peer_refused);
     EXPECT_EQ(node.outcome(node.endpoint.write(peer, Victim::kForPeers, bytes_of(word))), Errc::peer_refused);

@@ -39,7 +39,7 @@ void be_victim(const Settings& settings, const EndpointOptions& options, const C
 /// Each time that it is asked, reads the victim's memory over the one session that it has.
 void be_honest_peer(const Settings& settings, const Channel& test) {
   Node node(settings);
-  const Peer victim = node.peers.insert(test.get<Address>());
+  const Peer victim = node.peers.insert(test.get<Address>(), Identity::kFirst);
   Buffer got(kRegionBytes);
   while (test.get()) {
     node.finish(node.endpoint.read(victim, Victim::kGuessable, got));

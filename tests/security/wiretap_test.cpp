@@ -49,7 +49,7 @@ std::vector<Packet> record_business(Settings settings, const Address& victim) {
     Node node(settings, {}, Tap::with([&](Bytes packet) {
                 test.put_bytes({reinterpret_cast<char*>(packet.data()), packet.size()});
               }));
-    EXPECT_EQ(do_business(node, node.peers.insert(victim)), 0U);
+    EXPECT_EQ(do_business(node, node.peers.insert(victim, Identity::kFirst)), 0U);
     test.put_bytes("?");
     test.get();
     EXPECT_EQ(do_business(node, Peer{0}), 1U);
@@ -79,7 +79,7 @@ TEST(Wiretap, ReadsWhatIsNotEncrypted) {
     settings.providers = "tap";
     std::atomic<bool> shown = false;
     Node node(settings, {}, Tap::with([&](Bytes packet) { shown = shown || shows_secret(packet); }));
-    do_business(node, node.peers.insert(victim.address()));
+    do_business(node, node.peers.insert(victim.address(), Identity::kFirst));
     EXPECT_TRUE(shown);
   }).join();
 }
@@ -128,10 +128,9 @@ TEST(Encryption, GoesOnWhileTheProcessExits) {
     static Node* node = nullptr;
     std::atexit([] { _exit(do_business(*node, Peer{0}) == 0 && do_business(*node, Peer{1}) == 0 ? 0 : 1); });
     node = new Node(settings);
-    alignas(8) static std::array<std::byte, 100'000> memory;
-    new MemoryRegion(node->domain, memory, {.key = Victim::kForPeers.key});
-    node->peers.insert(victim.address());
-    node->peers.insert(node->endpoint.address());
+    new MemoryRegion(node->domain.allocate(100'000, {.key = Victim::kForPeers.key}));
+    node->peers.insert(victim.address(), Identity::kFirst);
+    node->peers.insert(node->endpoint.address(), Identity::kFirst);
     std::exit(1);
   }).join();
 }

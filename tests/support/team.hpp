@@ -29,7 +29,7 @@ class Team {
 
   /// Lists every member in the node's address vector, by rank.
   void introduce(Node& node) const {
-    for (const Address& address : all_gather(node.endpoint.address())) node.peers.insert(address);
+    for (const Address& address : all_gather(node.endpoint.address())) node.peers.insert(address, Identity::kFirst);
   }
 
  private:

@@ -69,17 +69,6 @@ TEST(SessionPacket, PaddingComesBetweenTheAckFrameAndTheStreamBytes) {
   EXPECT_FALSE(parse(packet, {}, storage, parsed));
 }
 
-TEST(Hello, SaysWhetherKeysAreDrawnWhateverTheSizeOfPackets) {
-  const Secret key = Secret::from_text("key");
-  for (const std::uint16_t size : {1472, 1473}) {
-    for (const bool draws_keys : {false, true}) {
-      const Hello hello = verify(sign({.packet_bytes = size, .draws_keys = draws_keys}, key), key).value();
-      EXPECT_EQ(hello.packet_bytes, 1472);
-      EXPECT_EQ(hello.draws_keys, draws_keys);
-    }
-  }
-}
-
 TEST(Hello, EveryBitIsSigned) {
   const Secret key = Secret::from_text("key");
   auto packet = sign({.nonce = 1, .echo = 2, .to = Address::ipv4(3, 4), .packet_bytes = 1472}, key);

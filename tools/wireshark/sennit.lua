@@ -18,7 +18,6 @@ local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "ackn
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:7 echo_timestamp:7 from:16 from_port:2 seat:8 "
   .. "short_to:2 age:4 packet_bytes:2 epoch:4"
-local HELLO_SIZE_AT = 83 -- of packet_bytes, whose lowest bit is a flag
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local HEARTBEAT_LAYOUT = "from:16 from_port:2 stamp:5 echo:5 held_ms:4 machines:2 age_unit_ms:3 processes:1"
 local HEARTBEAT_PURPOSES = { [0] = "question", "reminder", "answer", "ping", "pong", "wake" }
@@ -34,9 +33,9 @@ local RECORDS = {
   { "eager", "" },
   { "pulled", "delivery:4" },
   { "no offer", "" },
-  { "read", "id:4 key:8 offset:8 size:8" },
-  { "write", "id:4 key:8 offset:8 size:8 data:8?" },
-  { "atomic", "id:4 key:8 offset:8 op:1 type:1 fetch:1 count:2" },
+  { "read", "id:4 key:8 offset:8 if_key_is_chosen:1 size:8" },
+  { "write", "id:4 key:8 offset:8 if_key_is_chosen:1 size:8 data:8?" },
+  { "atomic", "id:4 key:8 offset:8 if_key_is_chosen:1 op:1 type:1 fetch:1 count:2" },
   { "access more", "" },
   { "reply", "id:4" },
   { "quiet message", "id:4 tag:8 data:8?" },
@@ -103,7 +102,6 @@ declare(ProtoField.uint64, "id", base.HEX)
 declare(ProtoField.uint8, "kind", base.DEC, KINDS, 0x0f)
 declare(ProtoField.uint8, "envelope.purpose", base.DEC, PURPOSES, 0xf0)
 declare(ProtoField.uint8, "control.ask", base.DEC, ASKS, 0x07)
-declare(ProtoField.bool, "hello.draws_keys", 8, nil, 0x01)
 declare(ProtoField.uint8, "record.header_size")
 declare(ProtoField.uint24, "record.payload_size")
 for _, path in ipairs({ "hello.signature", "stream", "sealed", "record.inline", "notice.result" }) do
@@ -276,7 +274,6 @@ end
 local function add_hello(tree, packet)
   if packet:len() ~= HELLO_BYTES and packet:len() ~= PADDED_BYTES and packet:len() ~= PADDED_BYTES - ENVELOPE_BYTES then return false end
   add_flags(tree, hello_flags, packet(PREFIX_BYTES - 1, 1))
-  tree:add(fields["hello.draws_keys"], packet(HELLO_SIZE_AT, 1))
   return tree:add(fields["hello.signature"], packet((add_fields(tree, hello_steps, packet, PREFIX_BYTES)), SIGNATURE_BYTES))
 end
 

@@ -84,6 +84,11 @@ class Peers:
             )
         self._core.restarted(peer, address, incarnation)
 
+    def forget_keys(self, peer: int) -> None:
+        """Says that you hold no chosen key of an incarnation of the peer that has gone, so that later accesses may
+        reach such regions of the next one."""
+        self._core.forget_keys(peer)
+
     def replace(self, peer: int, address: str) -> None:
         """Points a number at another address. What is pending stays with the old one."""
         self._core.replace(peer, resolve(address))

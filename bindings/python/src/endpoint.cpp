@@ -250,6 +250,11 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
              return InUse(self), int(self.peers().insert(Identity(address_from(at), incarnation)));
            })
       .def("restarted", &restarted)
+      .def("forget_keys",
+           [](Self& self, int peer) {
+             const InUse use(self);
+             self.peers().forget_keys(Peer(peer)).check();
+           })
       .def("replace",
            [](Self& self, int peer, const std::string& at) { take_number(self, Peer(peer), address_from(at)); })
       .def("remove", [](Self& self, int peer) { take_number(self, Peer(peer), std::nullopt); })

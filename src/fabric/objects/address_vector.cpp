@@ -46,16 +46,19 @@ Peer AddressVectorState::insert(const Address& address) {
 
 Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
   const PeerIndex index = table_.intern(address);
-  const bool is_news = incarnations_[index] != incarnation;
-  if (is_news) pin_accesses(index);
+  const std::uint64_t named = incarnation != Identity::kFirst ? incarnation : 0;
+  const bool is_news = incarnation_of(index) != named;
+  if (is_news) end_meaning(index);
+  if (const std::uint64_t met = first_met_at(index); is_news && met != 0 && met != named)
+    seen_restarts_.try_emplace(index);
   incarnations_[index] = incarnation;
-  if (incarnation != 0) {
+  if (named != 0) {
     named_by_ = now();
-    identify(incarnation);
+    identify(named);
   }
   const Peer peer = insert(address);
   for (Stack* stack : domain().inspector.stacks()) {
-    if (is_news && incarnation != 0 && &stack->peers() == this) stack->renamed(index);
+    if (is_news && named != 0 && &stack->peers() == this) stack->renamed(index);
   }
   return peer;
 }
@@ -99,10 +102,34 @@ Status AddressVectorState::renumber(Peer peer, const Address& address) try {
   return Errc::out_of_resources;
 }
 
-void AddressVectorState::pin_accesses(PeerIndex index) {
+void AddressVectorState::end_meaning(PeerIndex index) {
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->pin_accesses(index);
   }
+  if (has_seen_restart(index)) seen_restarts_[index].accepted.reset();
+}
+
+Status AddressVectorState::forget_keys(Peer peer) try {
+  const std::optional<PeerIndex> index = index_of(peer);
+  if (!index) return Errc::unknown_peer;
+  const std::uint64_t meant = keys_meant_at(*index);
+  // An idle endpoint may still have a session with one that has gone, so only the latest meeting counts.
+  const std::uint64_t latest = has_seen_restart(*index) ? seen_restarts_[*index].latest : 0;
+  const std::uint64_t present = find_met(
+      *index, [&](const Acquaintance& met) { return met.in_session && (latest == 0 || met.incarnation == latest); });
+  const bool was_there = is_outdated(*index) || meant == first_met_at(*index) ||
+                         find_met(*index, [&](const Acquaintance& met) { return met.incarnation == meant; }) != 0;
+  if (meant == 0 || present == meant || (present == 0 && !was_there)) return {};  // It is not known to have gone.
+  end_meaning(*index);
+  seen_restarts_[*index].accepted = present;
+  return {};
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+std::uint64_t AddressVectorState::keys_meant_at(PeerIndex index) const {
+  const auto seen = seen_restarts_.find(index);
+  return seen != seen_restarts_.end() && seen->second.accepted ? *seen->second.accepted : meant_at(index);
 }
 
 void AddressVectorState::note_lost_number(PeerIndex index) {
@@ -144,9 +171,19 @@ void AddressVectorState::note_met(PeerIndex index, std::uint64_t incarnation) {
   } else {
     keep_first_met(index, find_met(index, [&](const Acquaintance& met) { return met.incarnation != incarnation; }));
   }
-  // Another that was met before the one that is meant was no successor of it.
-  if (known_restarts_.contains(index) && incarnation == meant_at(index)) known_restarts_.erase(index);
+  if (const std::uint64_t meant = meant_at(index); meant != incarnation) {
+    seen_restarts_[index].outdated = meant;
+  } else if (is_outdated(index)) {
+    seen_restarts_[index] = {};  // The other came before it.
+  }
+  if (keys_meant_at(index) == 0) seen_restarts_[index].accepted = incarnation;
+  if (has_seen_restart(index)) seen_restarts_[index].latest = incarnation;
   confirm_restart(index, incarnation);
+}
+
+bool AddressVectorState::is_outdated(PeerIndex index) const {
+  const auto seen = seen_restarts_.find(index);
+  return seen != seen_restarts_.end() && seen->second.outdated != 0 && seen->second.outdated == meant_at(index);
 }
 
 void AddressVectorState::confirm_restart(PeerIndex index, std::uint64_t present) {
@@ -214,7 +251,6 @@ std::uint64_t AddressVectorState::take_answer(const Restart& restart) {
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() != this) continue;
     stack->relisted(restart.now_at);
-    if (!restart.is_only_suspected) stack->messenger().forget_queued_failure(restart.now_at);
     if (stack->messenger().closing()) continue;  // It could not ask, and its session may be with a dead incarnation.
     for (const Acquaintance& met : stack->acquaintances_at(restart.now_at)) {
       if (met.in_session) note_met(restart.now_at, answered = met.incarnation);
@@ -290,8 +326,10 @@ Status AddressVectorState::begin_restart(Peer peer, const Address& address, std:
   earlier.spare(successor);
   if (const Status moved = renumber(peer, address); !moved.ok()) return moved;
   identify(successor);
-  pin_accesses(restart.now_at);
-  if (std::uint64_t* named = incarnations_.find(restart.now_at); named != nullptr && !is_only_suspected) *named = 0;
+  end_meaning(restart.now_at);
+  SeenRestart& seen = seen_restarts_[restart.now_at];
+  if (successor != 0) seen.accepted = successor;  // It is named only once the address has answered.
+  if (!is_only_suspected) incarnations_[restart.now_at] = Identity::kFirst;
   first_met_[restart.now_at] = 0;
   restarts_.insert({*was_at, restart.now_at});
   if (restart.moves() && is_unknown) left_by_unknown_[*was_at] = now();
@@ -356,7 +394,7 @@ void AddressVectorState::write_out_entries() {
 }
 
 void AddressVectorState::release_number(Peer peer, PeerIndex index) {
-  pin_accesses(index);
+  end_meaning(index);
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->renumbered(peer);
   }
@@ -459,13 +497,19 @@ static Status tell_of_restart(fabric::AddressVectorState& state, Peer peer, cons
 Status AddressVector::restarted(Peer peer, const Address& address) { return restarted(peer, address, 0); }
 
 Status AddressVector::restarted(Peer peer, const Address& address, std::uint64_t incarnation) {
-  return tell_of_restart(*state_, peer, address, incarnation, false);
+  return tell_of_restart(*state_, peer, address, incarnation != Identity::kFirst ? incarnation : 0, false);
 }
 
 Status AddressVector::may_have_restarted(Peer peer) {
   if (state_->inherited()) return Errc::closed;
   const std::optional<Address> address = address_of(peer);
   return address ? tell_of_restart(*state_, peer, *address, 0, true) : Errc::unknown_peer;
+}
+
+Status AddressVector::forget_keys(Peer peer) {
+  if (state_->inherited()) return Errc::closed;
+  const auto locked = state_->lock();
+  return state_->forget_keys(peer);
 }
 
 Status AddressVector::remove(Peer peer) {

@@ -13,7 +13,6 @@
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/admission.hpp"
 #include "fabric/objects/domain_state.hpp"
-#include "fabric/objects/queue_state.hpp"
 #include "messaging/messenger.hpp"
 #include "paths/directory.hpp"
 #include "sennit/address_vector.hpp"
@@ -42,21 +41,6 @@ struct Replacements {
   }
 };
 
-class RequestState;
-
-/// Where a failure may lie unread. One that is destroyed unread has told of nothing, and so stays unread.
-struct FailureSite {
-  std::weak_ptr<const QueueState> queue;
-  std::shared_ptr<const std::atomic<bool>> queue_was_drained;
-  std::shared_ptr<const RequestState> request;
-};
-
-/// A restart of which a failed access has told the application.
-struct KnownRestart {
-  std::uint64_t meant = 0, successor = 0;
-  std::optional<FailureSite> failed_in{};
-};
-
 using LastMet = messaging::Messenger::LastMet;
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
@@ -81,6 +65,7 @@ class AddressVectorState : public InDomain,
   /// have noted them.
   Status ranks_restarted(const std::map<Peer, Identity>& successors);
   Status remove(Peer peer);
+  Status forget_keys(Peer peer);
   void set_relays(std::vector<Address> addresses);
   /// Replaces the addresses in that epoch between which this vector's endpoints forward. See `paths::Guests`.
   void set_guests(std::uint32_t epoch, std::vector<Address> addresses);
@@ -104,8 +89,17 @@ class AddressVectorState : public InDomain,
   /// The incarnation that the application gave when it inserted the peer, or 0 if it gave none.
   std::uint64_t incarnation_of(PeerIndex index) const {
     const std::uint64_t* named = incarnations_.find(index);
-    return named != nullptr ? *named : 0;
+    return named != nullptr && *named != Identity::kFirst ? *named : 0;
   }
+  /// Whether the application has said which incarnation it means, if only by `Identity::kFirst`.
+  bool is_identified(PeerIndex index) const {
+    const std::uint64_t* named = incarnations_.find(index);
+    return named != nullptr && *named != 0;
+  }
+  /// Whether an endpoint may have a session there with another incarnation than is meant.
+  bool has_seen_restart(PeerIndex index) const { return !seen_restarts_.empty() && seen_restarts_.contains(index); }
+  /// Whether an endpoint has found another in place of the incarnation that is meant.
+  bool is_outdated(PeerIndex index) const;
   /// The first incarnation that an endpoint has met there since the address got its number, or since the peer was said
   /// to have restarted. It is 0 until there is one.
   std::uint64_t first_met_at(PeerIndex index) const;
@@ -113,6 +107,9 @@ class AddressVectorState : public InDomain,
   std::uint64_t meant_at(PeerIndex index) const {
     return incarnation_of(index) != 0 ? incarnation_of(index) : first_met_at(index);
   }
+  /// The incarnation whose chosen keys the application holds: the one that is meant, or a successor after
+  /// `forget_keys`.
+  std::uint64_t keys_meant_at(PeerIndex index) const;
   /// Call when an endpoint opens a session.
   void note_met(PeerIndex index, std::uint64_t incarnation);
   /// Call before an endpoint forgets an incarnation that it has met.
@@ -124,9 +121,6 @@ class AddressVectorState : public InDomain,
   bool admits(std::optional<PeerIndex> index, const Credentials& shown) const;
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
-
-  /// What an endpoint that is enabled need not tell of again.
-  std::map<PeerIndex, KnownRestart>& known_restarts() { return known_restarts_; }
 
   /// The addresses, old and new, of all peers that were said to have restarted.
   const std::set<PeerIndex>& restarts() const { return restarts_; }
@@ -151,6 +145,13 @@ class AddressVectorState : public InDomain,
     std::vector<std::uint64_t> incarnations;
   };
 
+  struct SeenRestart {
+    std::uint64_t outdated = 0;  ///< The incarnation that was meant when another was last met there, or 0.
+    std::uint64_t latest = 0;    ///< The incarnation of the last session that has opened there since, or 0.
+    /// The successor whose chosen keys may be used though it has no name, or 0 for the next that is met.
+    std::optional<std::uint64_t> accepted{};
+  };
+
   struct BegunRestart {
     Peer peer{};
     Restart restart;
@@ -159,8 +160,8 @@ class AddressVectorState : public InDomain,
 
   /// Points a number at another address, as `replace` does, but keeps no memory of the old one.
   Status renumber(Peer peer, const Address& address);
-  /// Call before the address may come to mean another incarnation.
-  void pin_accesses(PeerIndex index);
+  /// Call before the address may come to mean another incarnation. The accesses that wait keep their meaning.
+  void end_meaning(PeerIndex index);
   /// Gives the peers below `in_order_` entries in both arrays, so that any of them can be changed.
   void write_out_entries();
   /// Call when the number is about to stop standing for the address at `index`.
@@ -214,7 +215,8 @@ class AddressVectorState : public InDomain,
   /// When each address was left by a restart whose old life nobody had met or named. That is whoever had it then.
   std::map<PeerIndex, Time> left_by_unknown_;
   std::map<Peer, Origin> origins_;
-  std::map<PeerIndex, KnownRestart> known_restarts_;
+  /// The addresses that have had two incarnations, by a meeting or by the application's word.
+  std::map<PeerIndex, SeenRestart> seen_restarts_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.

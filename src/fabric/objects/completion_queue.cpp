@@ -14,11 +14,6 @@ constexpr std::size_t kLeastCapacity = 16;
 
 }  // namespace
 
-QueueState::~QueueState() {
-  const auto is_failure = [](const Entry& entry) { return is_peer_failure(entry.completion.status.code()); };
-  *was_drained_ = !holding_failures_ && std::ranges::none_of(std::span(entries_).subspan(first_), is_failure);
-}
-
 void QueueState::push_when_full(const Completion& completion, ResultOrigin origin) noexcept {
   if (make_room()) {
     entries_.emplace_back(completion, origin);
@@ -68,12 +63,6 @@ inline std::size_t QueueState::take(std::span<Completion> out) {
   if (lost_ != 0) return count + take_lost(out.subspan(count));
   ready_.lower();
   return count;
-}
-
-bool QueueState::has_unread_failure(const Address& peer) const {
-  return holding_failures_ || std::ranges::any_of(std::span(entries_).subspan(first_), [&](const Entry& entry) {
-           return is_peer_failure(entry.completion.status.code()) && entry.completion.address == peer;
-         });
 }
 
 void QueueState::note_room() {
@@ -146,8 +135,6 @@ void CompletionQueue::interrupt() {
   const auto locked = state_->lock();
   state_->interrupt();
 }
-
-void CompletionQueue::set_holding_failures(bool holding) { state_->set_holding_failures(holding); }
 
 int CompletionQueue::descriptor() {
   const auto locked = state_->lock();

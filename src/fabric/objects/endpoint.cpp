@@ -104,14 +104,14 @@ bool Endpoint::is_overtaken(void* context, const Completion& received) {
 
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   if (has_device_memory(buffer.pieces())) return Errc::device_memory;
-  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+  return state_->post_access(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.read(peer, source, buffer, options);
   });
 }
 
 Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options) {
   if (has_device_memory(data.pieces())) return Errc::device_memory;
-  return state_->post_to(
+  return state_->post_access(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
 }
 
@@ -119,7 +119,7 @@ Status Endpoint::accumulate(Peer to, RemoteAddress target, const ConstIoVec& dat
                             const SendOptions& options) {
   if (has_device_memory(data.pieces())) return Errc::device_memory;
   const std::uint64_t digest = messaging::digest_of(data, how);
-  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+  return state_->post_access(to, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.accumulate(peer, target, data, how, options, digest);
   });
 }
@@ -129,7 +129,7 @@ Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, con
       has_device_memory(atomic.result_pieces)) {
     return Errc::device_memory;
   }
-  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+  return state_->post_access(to, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.atomic(peer, target, atomic, options);
   });
 }

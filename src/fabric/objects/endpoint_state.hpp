@@ -72,6 +72,15 @@ class EndpointState : public InDomain {
     });
   }
 
+  /// As `post_to`, for a read, write or atomic.
+  template <class Call>
+  Status post_access(Peer peer, const SendOptions& options, Call call) {
+    return post_to(peer, options, [&](messaging::Messenger& messenger, PeerIndex index) {
+      messenger.set_if_key_is_chosen(stack_->refusal_of_chosen_keys(index));
+      return call(messenger, index);
+    });
+  }
+
   bool cancel(void* context) {
     const auto call = [&](messaging::Messenger& messenger) -> Status {
       return messenger.cancel(context) ? Errc::ok : Errc::no_message;

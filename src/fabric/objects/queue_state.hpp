@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <span>
 #include <vector>
 
@@ -14,7 +13,6 @@ namespace sennit::fabric {
 class QueueState : public InDomain {
  public:
   using InDomain::InDomain;
-  ~QueueState();
 
   void push(const Completion& completion, ResultOrigin origin) noexcept {
     if (entries_.size() == entries_.capacity()) [[unlikely]] {
@@ -35,11 +33,6 @@ class QueueState : public InDomain {
     if (size_ == 0) ready_.lower();
   }
   std::size_t size() const { return size_; }
-  bool has_unread_failure(const Address& peer) const;
-  /// Turns true if the queue is destroyed with no peer's failure unread.
-  std::shared_ptr<const std::atomic<bool>> was_drained() const { return was_drained_; }
-  /// Needs no lock.
-  void set_holding_failures(bool holding) { holding_failures_ = holding; }
   /// Has the failures of the team that are taken from here noted in the domain's `ProgramWatch`.
   void report_to_job() { reports_to_job_ = true; }
   /// Call before pushing such a failure. Others are not noted, unless they are here at the same time.
@@ -70,8 +63,6 @@ class QueueState : public InDomain {
   std::uint32_t interrupts_ = 0;
   bool reports_to_job_ = false, has_teams_failure_ = false;
   bool interrupt_next_ = false;
-  std::atomic<bool> holding_failures_ = false;
-  const std::shared_ptr<std::atomic<bool>> was_drained_ = std::make_shared<std::atomic<bool>>(false);
 };
 
 }  // namespace sennit::fabric

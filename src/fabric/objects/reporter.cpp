@@ -29,12 +29,11 @@ bool is_outgoing(Operation operation) {
 
 }  // namespace
 
-Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log, bool reads_no_events)
+Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log)
     : peers_(peers),
       log_(log),
       send_queue_(bound(bindings.send_queue, peers)),
-      receive_queue_(bound(bindings.receive_queue, peers)),
-      reads_no_events_(reads_no_events) {
+      receive_queue_(bound(bindings.receive_queue, peers)) {
   count_remote_accesses(bindings.remote_reads, bindings.remote_writes);
 }
 
@@ -133,8 +132,6 @@ void Reporter::finish_request(Completion& completion, PeerIndex peer) {
   if (request.counter != nullptr)
     Access::state(*request.counter)->count(completion.status, concerns_team(completion, peer));
   name_peer(completion, peer);
-  if (reads_no_events_ ? is_peer_failure(completion.status.code()) : completion.status == Errc::peer_restarted)
-    static_cast<void>(try_allocating([&] { failed_requests_[peer] = request.self; }));
   request.origin = peers_.origin(peer);
   request.concerns_team = concerns_team(completion, peer);
   request.finish(completion);
@@ -159,30 +156,6 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
 
 bool Reporter::completions_piled_up() const {
   return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
-}
-
-FailureSite Reporter::failure_site(PeerIndex peer) const {
-  const auto failed = failed_requests_.find(peer);
-  return {send_queue_, send_queue_ ? send_queue_->was_drained() : nullptr,
-          failed != failed_requests_.end() ? failed->second : nullptr};
-}
-
-bool Reporter::has_unread_failure(PeerIndex peer) const {
-  const Address& address = peers_.table().address_of(peer);
-  const auto has_one = [&](const FailureSite& site) {
-    if (site.request && !site.request->was_read()) return true;
-    const auto queue = site.queue.lock();
-    return queue ? queue->has_unread_failure(address) : site.queue_was_drained && !*site.queue_was_drained;
-  };
-  if (has_one(failure_site(peer)) || (receive_queue_ && receive_queue_->has_unread_failure(address))) return true;
-  const auto known = peers_.known_restarts().find(peer);
-  return known != peers_.known_restarts().end() && has_one(known->second.failed_in.value_or(FailureSite{}));
-}
-
-void Reporter::restart_told(PeerIndex peer) {
-  failed_requests_.erase(peer);
-  const auto known = peers_.known_restarts().find(peer);
-  if (known != peers_.known_restarts().end()) known->second.failed_in.reset();
 }
 
 std::optional<PeerEvent> Reporter::take_event() {

@@ -18,14 +18,12 @@ namespace sennit::fabric {
 class Reporter final : public messaging::Sink {
  public:
   /// Throws `Error` if something belongs to another domain than `peers`.
-  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log, bool reads_no_events);
+  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log);
 
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
-  bool has_unread_failure(PeerIndex peer) const override;
-  void restart_told(PeerIndex peer) override;
   void needs_caller() override;
 
   /// Sets the error with which operations complete from now on, in place of `canceled`.
@@ -49,7 +47,6 @@ class Reporter final : public messaging::Sink {
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   void count_late_failures(const Counter* counter);
 
-  FailureSite failure_site(PeerIndex peer) const;
   const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
@@ -88,9 +85,6 @@ class Reporter final : public messaging::Sink {
   bool silent_ = false;
   bool suspended_ = false;
   std::vector<PutOff> put_off_;
-  const bool reads_no_events_;
-  /// The last request that each peer's restart has ended, or with `reads_no_events_` any failure of that peer.
-  std::map<PeerIndex, std::shared_ptr<RequestState>> failed_requests_;
 };
 
 }  // namespace sennit::fabric

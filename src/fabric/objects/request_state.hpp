@@ -57,11 +57,7 @@ class RequestState : public InDomain {
   /// Whether the request has completed. Once it has, `completion` no longer changes and may be read without the lock.
   bool ended() const { return ended_.load(std::memory_order_acquire); }
   /// The completion of a request that has ended, for the application to see. Call it without the lock.
-  Completion result() {
-    was_read_.store(true, std::memory_order_relaxed);
-    return domain().freed_numbers.any() && !inherited() ? renamed() : completion;
-  }
-  bool was_read() const { return was_read_.load(std::memory_order_relaxed); }
+  Completion result() { return domain().freed_numbers.any() && !inherited() ? renamed() : completion; }
   /// Ends the request, with the application's context in place of that of `result`. This may destroy the state.
   void finish(const Completion& result);
 
@@ -84,7 +80,7 @@ class RequestState : public InDomain {
  private:
   [[gnu::cold]] Completion renamed() const;
 
-  std::atomic<bool> ended_ = false, was_read_ = false;
+  std::atomic<bool> ended_ = false;
 };
 
 /// How long a thread that waits for requests of several domains waits in each before it turns to the next.

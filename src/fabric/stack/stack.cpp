@@ -44,20 +44,18 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
     : port_(port),
       peers_(std::move(peers)),
       observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
-      reporter_(*peers_, bindings, Log(port.settings()), port.options().reads_no_events),
+      reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(
           messenger_, peers_->table(), port.address(), observer_,
           [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); },
           [this](PeerIndex peer) { keep_acquaintance(peer); }) {
-  for (Stack* sibling : peers_->domain().inspector.stacks()) {
-    if (sibling->peers_ == peers_) sibling->share_known_restarts();
-  }
-  known_restarts_ = peers_->known_restarts();
-  for (const auto& [peer, restart] : known_restarts_) {
-    if (restart.meant == peers_->meant_at(peer) && restart.failed_in) messenger_.await_reading_of_restart(peer);
-  }
   messenger_.attach(router_);
+  messenger_.on_replacements([this](PeerIndex peer) {
+    const bool is_ended = serves_replaced(peer);
+    end_sessions_with_replaced();
+    return is_ended;
+  });
   messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();
@@ -109,7 +107,7 @@ void Stack::open_shm() {
                          },
                          [this] { return now() - port_.born() + port_.time_suspended(); }};
     shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                               port_.key(), port_.epoch(), port_.incarnation(), port_.options().draws_keys, door);
+                               port_.key(), port_.epoch(), port_.incarnation(), door);
     return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -134,14 +132,14 @@ void Stack::open_datagrams() {
       .job_key = port_.key(),
       .incarnation = port_.incarnation(),
       .born = port_.born(),
-      .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer) != 0 ? meant_at(peer) : 0; },
+      .named_incarnation =
+          [this](PeerIndex peer) { return peers_->is_outdated(peer) ? 0 : peers_->incarnation_of(peer); },
       .named_by = [this] { return peers_->named_by(); },
       .is_replaced = is_replaced,
       .seat = [this] { return peers_->own_seat(); },
       .admits = std::bind_front(&Stack::admits, this),
       .time_suspended = [this] { return port_.time_suspended(); },
       .time_reached = coarse_now,
-      .draws_keys = port_.options().draws_keys,
       .peers_have_started = port_.peers_have_started(),
       .epoch = port_.epoch(),
       .job_size = static_cast<std::uint32_t>(peers_->job_size()),
@@ -285,29 +283,14 @@ void Stack::add_meetings_at(PeerIndex peer, std::vector<Meeting>& meetings) cons
   }
 }
 
-// Each is shared once, or an idle endpoint would keep overwriting what others have learnt since.
-void Stack::share_known_restart(PeerIndex peer) {
-  if (!messenger_.warned_of_restart().contains(peer) || was_renamed(peer)) return;
-  KnownRestart restart{peers_->meant_at(peer), last_met_at(peer)};
-  if (restart.meant == 0 || restart.successor == 0 || restart.meant == restart.successor) return;
-  if (!present_at(peer).value_or(Acquaintance{}).draws_keys) restart.failed_in = reporter_.failure_site(peer);
-  peers_->known_restarts()[peer] = restart;
-  messenger_.forget_warning(peer);
-}
-
-void Stack::share_known_restarts() {
-  const std::set<PeerIndex>& warned = messenger_.warned_of_restart();
-  for (auto each = warned.begin(); each != warned.end();) share_known_restart(*each++);
-}
-
-std::uint64_t Stack::meant_at(PeerIndex peer) const {
-  const std::uint64_t meant = peers_->meant_at(peer);
-  const auto known = known_restarts_.find(peer);
-  return known != known_restarts_.end() && known->second.meant == meant ? known->second.successor : meant;
+Errc Stack::refusal_after_restart(PeerIndex peer) const {
+  const std::optional<Acquaintance> present = present_at(peer);
+  const std::uint64_t meant = peers_->keys_meant_at(peer);
+  const bool is_another = present && meant != 0 && present->incarnation != meant;
+  return is_another || !peers_->is_identified(peer) ? Errc::peer_restarted : Errc::ok;
 }
 
 void Stack::bequeath_acquaintances() {
-  share_known_restarts();
   std::vector<Meeting> meetings;
   for (std::uint32_t index = 0; index < peers_->table().size(); ++index) {
     const PeerIndex peer{index};
@@ -321,13 +304,19 @@ void Stack::bequeath_acquaintances() {
 
 void Stack::session_opened(PeerIndex peer, Router::Met met) {
   const std::optional<Acquaintance> present = present_at(peer);
-  if (present) peers_->note_met(peer, present->incarnation);
-  if (renamed_.erase(peer) != 0 || met == Router::Met::first) check_name(peer, met == Router::Met::successor);
-  if (present) messenger_.incarnation_met(peer, *present);
+  const bool is_first_since_naming = renamed_.erase(peer) != 0 || met == Router::Met::first;
+  if (!present) return;
+  const bool was_outdated = peers_->is_outdated(peer);
+  peers_->note_met(peer, present->incarnation);
+  messenger_.incarnation_met(peer, present->incarnation, peers_->keys_meant_at(peer));
+  if (is_first_since_naming && peers_->meant_at(peer) != present->incarnation) {
+    // Only once, or a program that opens a new endpoint after each failure would never reach the successor.
+    if (!was_outdated) messenger_.fail_waiting_accesses(peer);
+    if (met != Router::Met::successor) messenger_.report_restart(peer);
+  }
   const auto sought = successors_.find(peer);
-  if (present && sought != successors_.end() && (sought->second == 0 || sought->second == present->incarnation))
+  if (sought != successors_.end() && (sought->second == 0 || sought->second == present->incarnation))
     messenger_.successor_found(peer);
-  share_known_restart(peer);
 }
 
 void Stack::keep_acquaintance(PeerIndex peer) {
@@ -336,33 +325,30 @@ void Stack::keep_acquaintance(PeerIndex peer) {
 }
 
 void Stack::pin_accesses(PeerIndex peer) {
-  const bool name_is_unchecked = !router_.has_met(peer) || renamed_.contains(peer);
-  if (router_.in_contact(peer) && name_is_unchecked && !present_at(peer)) messenger_.pin_accesses(peer, meant_at(peer));
+  if (router_.in_contact(peer) && !present_at(peer)) messenger_.pin_accesses(peer, peers_->keys_meant_at(peer));
 }
 
 void Stack::renamed(PeerIndex peer) {
-  messenger_.forget_queued_failure(peer);
-  if (router_.has_met(peer) && !check_name(peer, false)) renamed_.insert(peer);
+  const std::optional<Acquaintance> present = present_at(peer);
+  if (!router_.has_met(peer) || (present && present->incarnation == peers_->meant_at(peer))) return;
+  if (present) messenger_.report_restart(peer);
+  renamed_.insert(peer);
 }
 
 void Stack::relisted(PeerIndex peer) {
   if (router_.has_met(peer) && !present_at(peer)) renamed_.insert(peer);
 }
 
-bool Stack::check_name(PeerIndex peer, bool restart_was_reported) {
-  const std::uint64_t meant = meant_at(peer);
-  const std::optional<Acquaintance> met = present_at(peer);
-  if (meant == 0 || !met) return false;
-  messenger_.named_incarnation_sought(peer, meant, *met, restart_was_reported);
-  return met->incarnation == meant;
+bool Stack::serves_replaced(PeerIndex peer) const {
+  const auto is_with_replaced = [](const Acquaintance& met) { return met.in_session && is_replaced(met.incarnation); };
+  return router_.in_contact(peer) && std::ranges::any_of(acquaintances_at(peer), is_with_replaced);
 }
 
 bool Stack::end_sessions_with_replaced() {
   bool any = false;
   for (std::uint32_t index = 0; index < peers_->table().size(); ++index) {
     const PeerIndex peer{index};
-    const auto serves_replaced = [](const Acquaintance& met) { return met.in_session && is_replaced(met.incarnation); };
-    if (!router_.in_contact(peer) || std::ranges::none_of(acquaintances_at(peer), serves_replaced)) continue;
+    if (!serves_replaced(peer)) continue;
     router_.abort(peer, Errc::peer_restarted);
     any = true;
   }
@@ -441,7 +427,6 @@ CloseReport Stack::close(Duration linger) {
   const Duration time_for_fins = std::min({(spent + linger) / 10, kTimeForFins, linger});
   const Time deadline = now() + linger;
   try {
-    share_known_restarts();  // They are forgotten when their sessions end.
     messenger_.begin_close();
     progress.posted();
     // A send that is never matched must leave time for the FINs.

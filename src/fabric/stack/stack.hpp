@@ -48,8 +48,14 @@ class Stack {
   bool has_met(PeerIndex peer) const { return router_.has_met(peer); }
   /// The incarnation of the last session at the address, or 0 if there has been none.
   std::uint64_t last_met_at(PeerIndex peer) const;
-  /// Whether the address has been named or listed anew since its last session opened.
-  bool was_renamed(PeerIndex peer) const { return renamed_.contains(peer); }
+  /// `RmaFields::if_key_is_chosen` for an access that is posted now. One that waits for a session is judged again when
+  /// that opens.
+  Errc refusal_of_chosen_keys(PeerIndex peer) const {
+    if (peers_->has_seen_restart(peer)) [[unlikely]] {
+      return refusal_after_restart(peer);
+    }
+    return peers_->is_identified(peer) ? Errc::ok : Errc::ambiguous_restart;
+  }
   /// Call before the address may come to mean another incarnation. The accesses that wait keep their meaning.
   void pin_accesses(PeerIndex peer);
   /// Call when the application has named another incarnation for the peer.
@@ -113,16 +119,11 @@ class Stack {
   void keep_acquaintance(PeerIndex peer);
   /// Leaves whom it has met with the address vector and the process, since the transports are about to go.
   void bequeath_acquaintances();
-  /// Leaves the restarts that it has told of with the address vector, for the endpoints that are enabled later.
-  void share_known_restarts();
-  void share_known_restart(PeerIndex peer);
-  /// The incarnation for which this endpoint's accesses are meant: the address vector's, or a successor that was known
-  /// when it was enabled.
-  std::uint64_t meant_at(PeerIndex peer) const;
+  [[gnu::noinline]] Errc refusal_after_restart(PeerIndex peer) const;
   /// The peer of the open session, if there is one.
   std::optional<Acquaintance> present_at(PeerIndex peer) const;
-  /// Tells the messenger whether the open session, if any, is with the incarnation that is meant. True if it is.
-  bool check_name(PeerIndex peer, bool restart_was_reported);
+  /// Whether the peer's session is with an incarnation that has been replaced.
+  bool serves_replaced(PeerIndex peer) const;
   bool admits(std::optional<PeerIndex> peer, const Credentials& shown) const;
   void open_shm();
   void open_datagrams();
@@ -158,8 +159,7 @@ class Stack {
   std::map<Peer, Renumbering> renumbered_;
   /// The peers for which another incarnation may be meant than was last met, and which have not been found to have it.
   std::set<PeerIndex> renamed_;
-  std::map<PeerIndex, KnownRestart> known_restarts_;  ///< As of when this endpoint was enabled.
-  std::map<PeerIndex, std::uint64_t> successors_;     ///< `Restart::successor` of the last restart at each address.
+  std::map<PeerIndex, std::uint64_t> successors_;  ///< `Restart::successor` of the last restart at each address.
   std::optional<Registration> registration_;
   std::shared_ptr<const MachineMemory> machine_state_;
   std::optional<MachineMemory> path_notes_, inboxes_;

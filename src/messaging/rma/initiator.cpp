@@ -10,7 +10,8 @@
 namespace sennit::messaging {
 namespace {
 
-void aim(Request& request, RemoteAddress address) {
+void aim(Request& request, RemoteAddress address, Errc if_key_is_chosen) {
+  request.if_key_is_chosen = if_key_is_chosen;
   request.tag = static_cast<Tag>(address.key);
   request.offset = address.offset;
   request.until = request.operation == Operation::read ? 0 : request.buffer.size;
@@ -90,7 +91,7 @@ Status Initiator::post(const Requests::Draft& draft, RemoteAddress address, std:
     if (block == nullptr) return Errc::out_of_resources;
   }
   const Status status = requests_.post(draft, [&](Request& request) {
-    aim(request, address);
+    aim(request, address, if_key_is_chosen_);
     if (block)
       request.terms = new (block) AccessTerms{accumulation, is_strided ? std::optional(*strides) : std::nullopt};
   });
@@ -118,7 +119,7 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
   const std::array pieces{values(atomic.operand, takes_operand(atomic.op)),
                           values(atomic.compare, takes_compare(atomic.op)), ConstBytes(std::as_bytes(scattered))};
   return requests_.post({Operation::atomic, to, pieces, options, true, injected}, [&](Request& request) {
-    aim(request, target);
+    aim(request, target, if_key_is_chosen_);
     request.op = atomic.op;
     request.type = atomic.type;
     request.count = static_cast<std::uint16_t>(atomic.count);
@@ -130,7 +131,14 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
 Status Initiator::ping(PeerIndex peer, Ping purpose) {
   const SendOptions options;
   return requests_.post({.operation = Operation::read, .peer = peer, .pieces = {}, .options = options, .ping = purpose},
-                        [](Request& request) { aim(request, {.key = RegionKey{0}, .offset = UINT64_MAX}); });
+                        [](Request& request) { aim(request, {.key = RegionKey{0}, .offset = UINT64_MAX}, Errc::ok); });
+}
+
+void Initiator::keep_from_chosen_keys(PeerState& peer_state) {
+  for (const Stage stage : {Stage::rma, Stage::fenced}) {
+    for (Request* each = peer_state.requests[stage].front(); each != nullptr; each = each->hook.next)
+      each->if_key_is_chosen = Errc::peer_restarted;
+  }
 }
 
 Request* Initiator::sendable(const PeerState& peer_state) {
@@ -172,7 +180,7 @@ bool Initiator::next_record(PeerState& peer_state, std::size_t room, OutRecord& 
 }
 
 void Initiator::write_fields(const Request& request, OutRecord& record) {
-  const RmaFields access{request.id, RegionKey{request.tag}, request.offset};
+  const RmaFields access{request.id, RegionKey{request.tag}, request.offset, request.if_key_is_chosen};
   if (request.operation == Operation::atomic) {
     begin_header(record, RecordKind::atomic);
     append(record, access);

@@ -21,6 +21,11 @@ class Initiator {
   Initiator(PeerStates& peer_states, BufferPool& buffers, Statistics& statistics, Requests& requests)
       : peer_states_(peer_states), buffers_(buffers), statistics_(statistics), requests_(requests) {}
 
+  /// Sets `RmaFields::if_key_is_chosen` for the operations that are posted from now on.
+  void set_if_key_is_chosen(Errc refusal) { if_key_is_chosen_ = refusal; }
+  /// Sets it to `peer_restarted` for those that have yet to be sent to the peer.
+  static void keep_from_chosen_keys(PeerState& peer_state);
+
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
   Status accumulate(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const Accumulation& how,
@@ -62,6 +67,7 @@ class Initiator {
   PeerStates& peer_states_;
   BufferPool& buffers_;
   Statistics& statistics_;
+  Errc if_key_is_chosen_ = Errc::ok;
   Requests& requests_;
   std::optional<PeerIndex> revoker_;
 };

@@ -35,7 +35,8 @@ Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& optio
                 .size = memory.size_bytes(),
                 .serial = ++opened_,
                 .write_counter = options.write_counter,
-                .rights = options.rights};
+                .rights = options.rights,
+                .key_is_chosen = options.key.has_value()};
   if (options.sparse) {
     region.probe = probe;
     region.sparse_start = reinterpret_cast<std::uintptr_t>(region.pieces.front().data());

@@ -31,6 +31,7 @@ struct Region {
   Counter* write_counter = nullptr;
   Rights rights = Rights::none;
   bool is_lent = false;  ///< Whether an exit may free the memory without closing the region.
+  bool key_is_chosen = false;
   /// Checks whether pages are mapped. It is set only for a sparse region, which has no `pieces` but `size` addresses
   /// from `sparse_start`.
   PageProbe probe = nullptr;
@@ -69,8 +70,8 @@ struct Region {
 /// The regions of one domain, shared by its endpoints. While it is being changed, none of their messengers may run.
 class RegionTable {
  public:
-  /// Registers memory under `key`, ignoring `options.key`. Returns `invalid_argument` if the key is in use or the range
-  /// passes 2^64. A sparse region needs `probe`.
+  /// Registers memory under `key`, which counts as chosen if `options.key` is set. Returns `invalid_argument` if the
+  /// key is in use or the range passes 2^64. A sparse region needs `probe`.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Removes the region. No messenger or transport touches its memory afterwards.
   void close(RegionKey key, ClosedKeys::Cause cause = ClosedKeys::Cause::program);

@@ -22,6 +22,12 @@ Errc check(const Region& region, const RmaFields& access, const AtomicFields& at
 
 }  // namespace
 
+inline Errc Responder::refusal_of(const RmaFields& access, const Region* region) const {
+  if (region == nullptr) return regions_.refusal_of(access.key);
+  if (access.if_key_is_chosen == Errc::ok || !region->key_is_chosen) return Errc::ok;
+  return access.if_key_is_chosen == Errc::peer_restarted ? Errc::peer_restarted : Errc::ambiguous_restart;
+}
+
 bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size, bool is_strided) {
   if (!admits(peer_state, 1)) return false;
   if (!is_strided) {
@@ -35,7 +41,8 @@ bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std
 
 void Responder::serve_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, const Strides* strides) {
   const Region* region = regions_.find(access.key);
-  if (region == nullptr) return refuse(peer_state, access.id, regions_.refusal_of(access.key));
+  if (const Errc refusal = refusal_of(access, region); refusal != Errc::ok)
+    return refuse(peer_state, access.id, refusal);
   // A sparse region is probed only as the reply leaves, since a whole window of long reads can arrive at once.
   const Errc flaw = strides ? region->check(access.offset, *strides, Rights::read)
                             : region->check_range(access.offset, size, Rights::read);
@@ -86,7 +93,7 @@ void Responder::start_write(PeerState& peer_state, IncomingRma& write) {
   const RmaFields& access = write.access;
   const Region* region = regions_.find(access.key);
   const auto flaw = [&] {
-    if (region == nullptr) return regions_.refusal_of(access.key);
+    if (const Errc refusal = refusal_of(access, region); refusal != Errc::ok) return refusal;
     const Errc found = write.strides ? region->check(access.offset, *write.strides, Rights::write)
                                      : region->check(access.offset, write.size, Rights::write);
     if (found != Errc::ok) return found;
@@ -224,7 +231,8 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
   const RmaFields& access = incoming.access;
   const AtomicFields& atomic = *incoming.atomic;
   const Region* region = regions_.find(access.key);
-  const Errc flaw = region ? check(*region, access, atomic) : regions_.refusal_of(access.key);
+  const Errc refusal = refusal_of(access, region),
+             flaw = refusal == Errc::ok ? check(*region, access, atomic) : refusal;
   if (flaw != Errc::ok) return refuse(peer_state, access.id, flaw);
 
   // Room for the result is found first: once applied, an atomic must not be reported as not having happened.

@@ -93,6 +93,8 @@ class Responder {
   static bool admits(const PeerState& peer_state, std::uint32_t cost) {
     return !peer_state.incoming && peer_state.control_messages.answers + peer_state.reply_cost + cost <= kRmaWindow;
   }
+  /// Why the access may not use the region that its key has found, or `ok`. It is never `ok` for a null `region`.
+  Errc refusal_of(const RmaFields& access, const Region* region) const;
   IncomingRma* begin(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
   void serve_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, const Strides* strides);
   /// Checks a write of which all but the bytes are known.

@@ -68,7 +68,8 @@ struct Request {
   /// Whether the application's memory has gone. See `Disowning`.
   bool disowned = false;
   bool doubted = false;  ///< Whether it was pending when an exit began, which may have freed its memory since.
-  Status status;         ///< Its result. Valid once `answered` is set.
+  Errc if_key_is_chosen = Errc::ok;  ///< For an RMA operation, as in `RmaFields`.
+  Status status;                     ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
   ThreadNumber poster{};  ///< For an inject, the thread that posted it.
   Tag tag = 0;            ///< The message's tag or, for an RMA operation, the region's key.

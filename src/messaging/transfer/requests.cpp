@@ -258,17 +258,6 @@ bool Requests::all_unsent(const PeerState& peer_state) {
   return access == nullptr || !access->handed;
 }
 
-bool Requests::would_report_failure(const PeerState& peer_state, Errc reason) {
-  for (const RequestList& list : peer_state.requests.lists) {
-    for (const Request* each = list.front(); each != nullptr; each = each->hook.next) {
-      if (each->ping == Ping::for_answer || (each->injected && !each->buffered)) continue;
-      // The plug-in drops the failure of an inject whose receiver has closed.
-      if (each->is_rma() || each->is_signaled() || reason != Errc::peer_closed) return true;
-    }
-  }
-  return false;
-}
-
 std::size_t Requests::fail_all(PeerState& peer_state, Errc reason) {
   const std::size_t pings_before = pings_;
   for (RequestList& list : peer_state.requests.lists) {

@@ -152,9 +152,6 @@ class Requests {
   std::size_t fail_all(PeerState& peer_state, Errc reason);
   /// Whether no part of any pending request to the peer has been given to the transport.
   static bool all_unsent(const PeerState& peer_state);
-  /// Whether the application is sure to be told if all requests to the peer fail for this reason. A ping for a
-  /// restart counts, since the application has spoken of that itself.
-  static bool would_report_failure(const PeerState& peer_state, Errc reason);
   /// Completes the requests that still wait for the transport to return their buffers, since it never will.
   void abandon();
 

@@ -24,7 +24,6 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
   result.address = self.address;
   result.incarnation = self.incarnation;
   result.endpoint_incarnation = self.endpoint_incarnation;
-  result.draws_keys = self.draws_keys;
   result.doorbell_token = shm::doorbell_token(self.key, self.incarnation);
   FileDescriptor file;
   result.session_memory = Segment::create(sizeof(SessionMemory), Access::read_write, file);
@@ -80,7 +79,6 @@ Handshake::Step Handshake::advance() {
   result_.address = message.from;
   result_.incarnation = message.incarnation;
   result_.endpoint_incarnation = message.endpoint_incarnation;
-  result_.draws_keys = message.draws_keys != 0;
   if (message.kind == Kind::dismissal) return Step::dismissed;
   if (is_replaced(message.endpoint_incarnation)) return dismiss();
   // A message is younger than the one that it answers, and no session opens without an answer.
@@ -157,7 +155,6 @@ Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> fi
                   .age = std::bit_cast<std::uint32_t>(self_.door.age()),
                   .incarnation = self_.incarnation,
                   .endpoint_incarnation = self_.endpoint_incarnation,
-                  .draws_keys = self_.draws_keys,
                   .seat = self_.door.seat()};
   std::copy_n(Secret::generate().bytes().begin(), message.nonce.size(), message.nonce.begin());
   if (files.size() != 0 && self_.may_attach) message.incarnation_address = self_.page.address();

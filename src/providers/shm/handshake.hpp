@@ -33,7 +33,6 @@ struct Identity {
   Address address;
   Incarnation incarnation;             ///< The transport's own, which is new in each epoch.
   std::uint64_t endpoint_incarnation;  ///< As in `Endpoint::incarnation`.
-  bool draws_keys;                     ///< As in `EndpointOptions`.
   Secret key;
   std::uint32_t epoch;  ///< The job's epoch, to which `key` belongs.
   bool may_attach;
@@ -67,7 +66,6 @@ struct HandshakeResult {
   Address address;
   Incarnation incarnation{};
   std::uint64_t endpoint_incarnation = 0;
-  bool draws_keys = false;
   pid_t process = 0;  ///< The peer's id, or 0 if it is in another namespace.
   DoorbellToken doorbell_token{};
   /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
@@ -135,8 +133,7 @@ class Handshake {
         /// that has proved itself.
         0;
     std::uint64_t endpoint_incarnation = 0;
-    std::uint8_t draws_keys = 0;
-    std::array<std::byte, 15> nonce{};
+    std::array<std::byte, 16> nonce{};
     std::uint64_t seat = 0;
     Digest signature{};
   };

@@ -50,7 +50,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
  public:
   ShmTransport(const Listener& listener, TransportClient& client, PeerTable& peers, Statistics& statistics,
                const Settings& settings, const Secret& key, std::uint32_t epoch, std::uint64_t endpoint_incarnation,
-               bool draws_keys, const Door& door, Incarnation incarnation = draw_incarnation())
+               const Door& door, Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
         statistics_(statistics),
@@ -59,9 +59,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{
-            listener.address(),      incarnation,         endpoint_incarnation, draws_keys, key, epoch, settings.attach,
-            doorbell_.bitmap_file(), bounce_pool_.file(), listener.user(),      door},
+        self_{listener.address(),      incarnation,         endpoint_incarnation, key, epoch, settings.attach,
+              doorbell_.bitmap_file(), bounce_pool_.file(), listener.user(),      door},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
@@ -142,8 +141,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Acquaintance acquaintance_at(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
     if (record == nullptr) return {};
-    return {record->last_endpoint_incarnation, record->session && record->session->close_reason() == Errc::ok,
-            record->draws_keys};
+    return {record->last_endpoint_incarnation, record->session && record->session->close_reason() == Errc::ok};
   }
   void watch(PeerIndex peer) override {
     if (!watching(peer)) note(peer);
@@ -213,7 +211,6 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     std::uint64_t last_endpoint_incarnation = 0;
     Time next_proof{};
     Errc abort_reason = Errc::ok;
-    bool draws_keys = false;  ///< What the peer said in the last handshake.
     bool noted = false;
     bool deferred = false;  ///< Whether the peer is in `deferred_`, because all that it is owed may wait.
     bool may_connect_while_closing = false;
@@ -439,7 +436,6 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (record.left_epoch) end_session(peer, Errc::peer_restarted);
     record.last_incarnation = result.incarnation;
     record.last_endpoint_incarnation = result.endpoint_incarnation;
-    record.draws_keys = result.draws_keys;
     poll_set_.reserve(open_sessions_ + 1);
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
     record.session->abort(record.abort_reason);
@@ -655,10 +651,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
-                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation, bool draws_keys,
+                                               std::uint32_t epoch, std::uint64_t endpoint_incarnation,
                                                const Door& door) {
   return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch, endpoint_incarnation,
-                                        draws_keys, door);
+                                        door);
 }
 
 std::optional<std::string> obstacle() {

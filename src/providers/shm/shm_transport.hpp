@@ -43,7 +43,7 @@ class LocalTransport : public Transport {
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
                                                std::uint32_t epoch = 0, std::uint64_t endpoint_incarnation = 0,
-                                               bool draws_keys = false, const Door& door = {});
+                                               const Door& door = {});
 
 /// Why shared memory cannot work on this machine, or nothing if it can.
 std::optional<std::string> obstacle();

@@ -172,7 +172,6 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .received = options_.first_offset,
              .active = session.active,
              .epoch = session.epoch + 1U,
-             .peer_draws_keys = hello.draws_keys,
              .needs_challenge = true,
              .took_packet = session.took_packet && session.peer_incarnation == hello.incarnation,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
@@ -233,8 +232,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
           .nothing_taken = !session.took_packet,
-          .introduction = introduces,
-          .draws_keys = options_.draws_keys};
+          .introduction = introduces};
 }
 
 std::vector<std::byte> Sessions::sealed_confirmation(const ActiveSession& active, Time now) {

@@ -55,7 +55,6 @@ struct Session {
   QueueingDelay queueing_delay;
   /// How often a session with this peer, or an attempt at one, has opened or ended. Our next nonce depends on it.
   std::uint32_t epoch : 28 = 0;
-  std::uint32_t peer_draws_keys : 1 = false;
   /// Whether, in the present attempt, we have answered a small hello by asking for a padded one.
   std::uint32_t asked_for_padding : 1 = false;
   /// Whether a session with this peer now needs the full handshake, and no introduction (0-RTT) is made or accepted.

@@ -132,6 +132,9 @@ TEST_P(CEndpoints, CountersCountOperationsAndTheWritesToARegionWithAChosenKey) {
   std::uint64_t memory = 0, seen = 0;
   sennit_region* region;
   ASSERT_OK(sennit_register_with(server, &memory, 8, SENNIT_READABLE | SENNIT_WRITABLE, &key, landed, &region));
+  const sennit_identity owner = sennit_own_identity(server);
+  ASSERT_OK(sennit_insert_identity(client, &owner, &to_server));
+  ASSERT_OK(sennit_forget_keys(client, to_server));
   const sennit_options counted{.counter = ended, .flags = SENNIT_QUIET};
   ASSERT_OK(sennit_write_with(client, to_server, {key}, &five, 8, &counted));
   ASSERT_OK(sennit_atomic_with(client, to_server, {key}, SENNIT_SUM, SENNIT_U64, 1, &five, nullptr, nullptr, &counted));

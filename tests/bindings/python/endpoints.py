@@ -178,6 +178,7 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         landed, read, written = self.server.counter(), self.server.counter(), self.client.counter()
         self.server.count_remote_accesses(reads=read)
         memory, place = np.zeros(2), sennit.RemoteAddress(key=42)
+        self.client.peers.insert(f"{self.server.address}@first")
         with self.server.register(memory, key=42, counter=landed):
             waiting = asyncio.gather(landed.reached(2), self.server.next_write())
             await asyncio.sleep(0)

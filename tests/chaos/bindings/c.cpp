@@ -32,7 +32,8 @@ class CLibrary final : public Library {
     for (const Address& address : seat.roster) {
       int peer = 0;
       require(sennit_parse_address(address.to_string().c_str(), &roster_.emplace_back()));
-      require(sennit_insert(endpoint_, &roster_.back(), &peer));
+      const sennit_identity first{roster_.back(), {}, Identity::kFirst};
+      require(sennit_insert_identity(endpoint_, &first, &peer));
     }
   }
   ~CLibrary() override {

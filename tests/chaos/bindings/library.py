@@ -20,7 +20,7 @@ class Library:
         self.region = self.endpoint.register(region)
         self.key = self.region.remote.key
         for address in roster:
-            self.endpoint.peers.insert(address)
+            self.endpoint.peers.insert(f"{address}@first")
         self.tasks, self.ended, self.news, self.claims, self.events = set(), [], asyncio.Event(), {}, []
         self.impatient, self.closing, self.just_closed, self.events_seen = 0, False, False, 0
         self.watchers = [self.loop.create_task(watcher) for watcher in (self.watch_events(), self.drop_landings())]
@@ -107,11 +107,15 @@ class Library:
     def discard(self, claim):
         return self.endpoint.discard(self.claims.pop(claim))
 
+    def place(self, peer: int, key: int, offset: int) -> sennit.RemoteAddress:
+        self.endpoint.peers.forget_keys(peer)  # Each incarnation that chooses its key chooses another.
+        return sennit.RemoteAddress(key, offset)
+
     def read(self, source, key, offset, buffer):
-        return self.endpoint.read(source, sennit.RemoteAddress(key, offset), buffer)
+        return self.endpoint.read(source, self.place(source, key, offset), buffer)
 
     def write(self, to, key, offset, data):
-        return self.endpoint.write(to, sennit.RemoteAddress(key, offset), data)
+        return self.endpoint.write(to, self.place(to, key, offset), data)
 
     def atomic(self, to, key, offset, op, operand, compare, result):
         async def store(request):
@@ -122,7 +126,7 @@ class Library:
         return store(
             self.endpoint.atomic(
                 to,
-                sennit.RemoteAddress(key, offset),
+                self.place(to, key, offset),
                 sennit.Op(op),
                 np.frombuffer(operand, np.uint64),
                 np.frombuffer(compare, np.uint64) if compare else None,

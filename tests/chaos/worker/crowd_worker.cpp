@@ -37,7 +37,7 @@ Address address_of(const Life& life, Rank rank, int index) {
   return address;
 }
 
-void post_round(const Life& life, Rank rank, Partner& partner, Prng& prng) {
+void post_round(const Life& life, AddressVector& peers, Rank rank, Partner& partner, Prng& prng) {
   for (Pair& pair : partner.pairs) {
     if (is_pending(pair.watch)) continue;
     Entry& entry = life.record.add(Entry{.posted = wall_clock(), .rank = rank, .kind = Kind::watch});
@@ -51,6 +51,7 @@ void post_round(const Life& life, Rank rank, Partner& partner, Prng& prng) {
   Entry& entry =
       life.record.add(Entry{.posted = wall_clock(), .incarnation = target, .rank = rank, .kind = Kind::fetch_add});
   const std::uint64_t addend = is_planted("adds-twice") ? 2 : 1;
+  peers.forget_keys(pair.peer).check();  // Each incarnation chooses another.
   pair.endpoint.fetch_add<std::uint64_t>(pair.peer, counter, addend, entry.value, {.context = &entry}).check();
   partner.addition = &entry;
 }
@@ -88,12 +89,12 @@ void live_in_crowd(const Life& life, Prng prng) {
     life.add_neighbour(rank);
     for (int index = 0; index < kEndpoints; ++index) {
       partners[rank].pairs.push_back(
-          {endpoints[is_hub ? 0 : index], peers.insert(address_of(life, rank, is_hub ? index : 0))});
+          {endpoints[is_hub ? 0 : index], peers.insert(address_of(life, rank, is_hub ? index : 0), Identity::kFirst)});
     }
   }
   life.announce();
   while (!life.asked_to_close) {
-    for (auto& [rank, partner] : partners) post_round(life, rank, partner, prng);
+    for (auto& [rank, partner] : partners) post_round(life, peers, rank, partner, prng);
     for (const Instant end = wall_clock() + kRound; wall_clock() < end; life.signs.turn(wall_clock())) {
       if (const std::optional<Completion> done = queue.next(std::chrono::milliseconds(20))) complete(*done);
     }

@@ -22,7 +22,7 @@ class SennitLibrary final : public Library {
       : among_bindings_(seat.among_bindings),
         region_(domain_, seat.region),
         endpoint_(domain_, {.address = seat.roster[seat.self]}) {
-    for (const Address& address : seat.roster) peers_.insert(address);
+    for (const Address& address : seat.roster) peers_.insert(address, Identity::kFirst);
     endpoint_.enable(peers_, {.send_queue = &queue_, .receive_queue = &queue_});
     if (among_bindings_ || seat.self % kRanksToAWatcher != kRanksToAWatcher - 1) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -75,13 +75,13 @@ class SennitLibrary final : public Library {
   }
   void cancel(void* context) override { endpoint_.cancel(context); }
   Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
-    return endpoint_.read(from, source, buffer, counted(options));
+    return endpoint_.read(with_unique_keys(from), source, buffer, counted(options));
   }
   Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) override {
-    return endpoint_.write(to, target, data, counted(options));
+    return endpoint_.write(with_unique_keys(to), target, data, counted(options));
   }
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
-    return endpoint_.atomic(to, target, atomic, counted(options));
+    return endpoint_.atomic(with_unique_keys(to), target, atomic, counted(options));
   }
   void open_annex(Bytes memory, RegionKey key) override { annex_.emplace(domain_, memory, RegionOptions{.key = key}); }
   void close_annex() override { annex_.reset(); }
@@ -115,6 +115,12 @@ class SennitLibrary final : public Library {
   }
 
  private:
+  /// Each incarnation chooses another key for its annex, so none that we hold can reach the wrong one.
+  Peer with_unique_keys(Peer peer) {
+    peers_.forget_keys(peer).check();
+    return peer;
+  }
+
   template <class Options>
   Options counted(Options options) {
     if (among_bindings_) options.counter = &counter_;

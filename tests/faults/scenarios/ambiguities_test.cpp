@@ -3,7 +3,6 @@
 
 static const sennit::test::Scenarios kTable{
     {.name = "chosen_key_reaches_unmet_successor",
-     .open = "the write lands in the successor",
      .script = "control write_for_unmet_life; write_for_unmet_life address"},
 
     {.name = "restarted_keeps_earlier_holders_message",

@@ -44,7 +44,7 @@ class Worker {
     for (std::size_t i = 0; i < kPatterns + workload.largest; ++i) patterns_.push_back(std::byte(mix(i) & 0x7f));
     const std::vector<std::byte> rested(workload.largest, kPoison);
     for (int peer = 0; peer < workload.workers; ++peer) {
-      peers_.insert(addresses[peer]);
+      peers_.insert(addresses[peer], Identity::kFirst);
       if (peer == rank) continue;
       regions_.emplace_back(domain_, windows_.emplace_back(workload.largest),
                             RegionOptions{.key = key_for_writer(peer)});
@@ -63,7 +63,10 @@ class Worker {
       if (lane.since != kNever && start - lane.since > kOverdue) ++row_.overdue;
     }
     std::array<Completion, 32> batch;
-    for (const Completion& done : std::span(batch).first(queue_.wait(batch, 10ms))) finish(done);
+    for (const Completion& done : std::span(batch).first(queue_.wait(batch, 10ms))) {
+      if (is_peer_failure(done.status.code())) peers_.forget_keys(done.peer).check();
+      finish(done);
+    }
     row_.fetched_bytes = endpoint_.statistics().shm_single_copy_bytes;
   }
 

@@ -366,8 +366,8 @@ TEST_P(Incarnations, AFailureThatIsStillHeldForTheClientLetsNoWriteLandInASucces
   const auto write = [&] { return fi_write(client.ep(), &one, sizeof(one), nullptr, peer, 0, kKey, nullptr); };
   must(write());
   while (fi_cq_read(client.queue.get(), nullptr, 0) == -FI_EAGAIN) std::this_thread::sleep_for(1ms);
-  EXPECT_EQ(write(), -FI_ECONNRESET);
-  EXPECT_EQ(client.next_failure().err, FI_ECONNRESET);
+  must(write());
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(client.next_failure().err, FI_ECONNRESET);
   EXPECT_EQ(successor.settled(memory), 0U);
   must(write());
   client.next();
