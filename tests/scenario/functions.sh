@@ -64,10 +64,24 @@ unit_test() { logged "$1" --gtest_also_run_disabled_tests --gtest_filter="$2"; c
 pid_of() { awk -v rank="$1" '$1 == "pid" && $2 == rank { id = $3 } END { print id }' "${2:-$log}"; }
 # Prints the largest of the numbers with which the lines of its input begin.
 largest() { sort -n | tail -n 1 | cut -d ' ' -f 1; }
+
+# Time limits. A bare number of 20 seconds or more is a guard against a stall, here and in `timeout`: it does not count the
+# time that others took from the scenario's cores. A smaller number, or one with a unit as in 25s, keeps the wall clock.
+
+export GUARD_CLOCK=/tmp/guard-clock PATH=$build/tests/guards/bin:$PATH
+control guard-clock 1
+# read_clock LIMIT: sets `clock_us` to the time by which that limit is judged.
+read_clock() {
+  local excused=0
+  [[ $1 == *s ]] || (($1 < 20)) || read -r excused <"$GUARD_CLOCK"
+  clock_us=$((${EPOCHREALTIME/[.,]/} - excused))
+}
 # within SECONDS COMMAND...: repeats the command until it succeeds, and returns whether it did.
 within() {
-  local end=$((${EPOCHREALTIME/[.,]/} + $1 * 1000000))
-  until "${@:2}"; do ((${EPOCHREALTIME/[.,]/} < end)) || return; sleep 0.05; done
+  local clock_us end
+  read_clock "$1"
+  end=$((clock_us + ${1%s} * 1000000))
+  until "${@:2}"; do read_clock "$1"; ((clock_us < end)) || return; sleep 0.05; done
 }
 # await SECONDS COUNT PATTERN [FILE...]: returns whether at least so many lines matched in time.
 await() { within "$1" has_reached "${@:2}"; }
@@ -85,7 +99,7 @@ lab() { control netlab up "$@"; }
 # background, and lists them in `launchers`. 0 seconds are no limit.
 machines() {
   local host limit=()
-  (($3 == 0)) || limit=(timeout "$3")
+  [[ $3 == 0 ]] || limit=(timeout "$3")
   launchers=()
   for ((host = 0; host < $1; host++)); do
     "$netlab" on $host "${limit[@]}" "$sennit" run --nodes "$1" --node-rank $host --root "h0:$2" "${@:4}" &

@@ -13,7 +13,7 @@ static const sennit::test::Scenarios kTable{
      .script = R"sh(
       ulimit -n 8192
       core=$(taskset -cp $$ | grep -oE '[0-9]+$')
-      for _ in 1 2 3; do taskset -c $core timeout 25 sh -c 'while :; do :; done' & done
+      for _ in 1 2 3; do taskset -c $core timeout 25s sh -c 'while :; do :; done' & done
       taskset -c $core master_of_dead >$log &
       set_policy() { for thread in $(ls /proc/$!/task | grep -vx $!); do chrt --$1 -p 0 $thread; done; }
       sleep 4; set_policy idle

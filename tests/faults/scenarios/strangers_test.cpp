@@ -93,7 +93,7 @@ static const sennit::test::Scenarios kTable{
         : >"$log"
         for host in 0 1 2 3; do netlab on $host mount -t tmpfs tmpfs /var/tmp; done
         machines 4 7000 0 -n 4 --restart 9999 -- prompt_servers $1 >>"$log" 2>errors
-        await $2 1 WRONG
+        await $2s 1 WRONG
         all_right
         netlab down
       }

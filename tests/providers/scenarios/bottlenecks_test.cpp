@@ -16,7 +16,7 @@ static const std::string kPairs = R"sh(
   }
   # shape RATE QUEUE
   shape() { for port in p0 p1; do control tc -n $NETLAB-switch qdisc add dev $port root tbf rate $1 burst 16kb limit $2; done; }
-  nothing_fails_for() { await $1 1 ^failed; has 0 ^failed; control has $swappers ^began; }
+  nothing_fails_for() { await $1s 1 ^failed; has 0 ^failed; control has $swappers ^began; }
 )sh";
 
 static const sennit::test::Scenarios kTable{

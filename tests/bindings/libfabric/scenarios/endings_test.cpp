@@ -160,7 +160,7 @@ static const Scenarios kTable{
       lab 3
       trial() {
         : >$log
-        logged across 30 h0,h1,h2 $ulfm -np 3 $program 3 &
+        logged across 30s h0,h1,h2 $ulfm -np 3 $program 3 &
         control await 20 3 ^finished
         sleep 1
         control "$@"

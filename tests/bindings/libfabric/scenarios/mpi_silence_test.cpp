@@ -84,7 +84,7 @@ static const Scenarios kTable{
       logged yielding 60 2 $program stop &
       control await 30 1 '^stops'
       ended() { ! kill -0 $! 2>/dev/null; }
-      must within 20 ended
+      must within 20s ended
     )sh"},
     {.name = "mpi_window_call_waits_for_third_rank",
      .seconds = 25,

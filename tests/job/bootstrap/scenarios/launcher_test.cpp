@@ -70,6 +70,6 @@ static const sennit::test::Scenarios kTable{
       touch $1
       sleep 0.5
       control netlab on 3 kill -KILL $(<proc7)
-      must await 20 8 restored
+      must await 20s 8 restored
     )sh"},
 };

@@ -224,7 +224,7 @@ static const sennit::test::Scenarios kTable{
       netlab cut 0 $1; sleep 3
       control netlab on 0 kill -TERM $(<launcher0)
       wait $!; launch 0
-      must await 35 8 restored
+      must await 35s 8 restored
     )sh"},
 
     // A job without `survive`, of 8 ranks on 4 machines. The path between machine 2 and one other is cut, and the job
@@ -235,7 +235,7 @@ static const sennit::test::Scenarios kTable{
       pid=$(within 20 grep -s . pid7)
       netlab cut 2 $1; sleep 3
       control netlab on 3 kill -KILL "$pid"
-      must await 30 8 restored
+      must await 30s 8 restored
     )sh"},
 
     {.name = "second_thread_takes_no_detour", .seconds = 20, .script = R"sh(

@@ -15,7 +15,7 @@ static const sennit::test::Scenarios kTable{
       wait $!
       sleep 1
       touch go
-      must await 25 1 ^restored
+      must await 25s 1 ^restored
     )sh"},
 
     {.name = "pending_collective_gives_readers_bad_key", .seconds = 15, .script = R"sh(

@@ -5,7 +5,7 @@ static const sennit::test::Scenarios kTable{
     // One rank falls silent, once. No other rank's collective may then wait for more than 10 s.
     {.name = "barrier_swallows_silence", .cases = {"control", "job"}, .seconds = 40, .cores = 4, .script = R"sh(
       for key in {0..9}; do
-        SENNIT_KEY=key-$key timeout -s KILL 25 sennit run -n 12 --providers udp -- stop_after_barrier $1 >>$log &
+        SENNIT_KEY=key-$key timeout -s KILL 25s sennit run -n 12 --providers udp -- stop_after_barrier $1 >>$log &
         sleep 1
       done 2>/dev/null
       wait
@@ -16,7 +16,7 @@ static const sennit::test::Scenarios kTable{
     // control.
     {.name = "only_watcher_takes_news_with_it", .seconds = 40, .script = R"sh(
       for second in {0..10} 12; do
-        SENNIT_KEY=key-$second timeout -s KILL 30 sennit run -n 12 --providers udp -- two_stops $second >out$second &
+        SENNIT_KEY=key-$second timeout -s KILL 30s sennit run -n 12 --providers udp -- two_stops $second >out$second &
         sleep 0.5
       done 2>/dev/null
       wait

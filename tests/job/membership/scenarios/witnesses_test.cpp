@@ -6,7 +6,7 @@ static const std::string kTwoMachines = R"sh(
   lab 2
   kill_ranks_of() { kill -KILL $(pgrep $2 rank -P "$(pgrep -P ${launchers[$1]})"); }
   all_finish() {  # SECONDS RANKS
-    await $1 $2 '^(finished|error)'
+    await $1s $2 '^(finished|error)'
     for node in 0 1; do kill $(pgrep -P ${launchers[node]}) 2>/dev/null; done
     wait "${launchers[@]}"
     has $2 ^finished
@@ -18,7 +18,7 @@ static const std::string kDistantExit = R"sh(
     mkdir $1 && cd $1
     launch=(sennit run -n 6 --nodes 2 --root h0:$2 --restart 1) rank=("$python" "$here/victim.py" far)
     $3 &
-    netlab on 1 timeout 25 "${launch[@]}" --node-rank 1 -- "${rank[@]}" &>>out &
+    netlab on 1 timeout 25s "${launch[@]}" --node-rank 1 -- "${rank[@]}" &>>out &
     netlab on 0 "$python" "$here/take_ports.py" $1 far "${launch[@]}" --node-rank 0 -- "${rank[@]}" &>>out
     wait
     has 6 '^finished$' out

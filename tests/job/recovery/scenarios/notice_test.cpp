@@ -16,7 +16,7 @@ constexpr const char* kSecondNotice = R"sh(
         netlab on 1 sh -c 'kill -USR1 $(ps -o ppid= -C elastic_rank | uniq)'
         control await 40 2 'left at step'
         netlab on 0 sh -c 'kill -USR1 $(ps -o ppid= -C elastic_rank | uniq)'
-        await $2 4 'left at step|is lost with them'
+        await $2s 4 'left at step|is lost with them'
         if [[ $storage == memory ]]; then has 2 'left at step'; has 2 'is lost with them'; else has 4 'left at step'; fi
         wait
       }
@@ -287,7 +287,7 @@ static const sennit::test::Scenarios kTable{
           sleep 8
           control netlab on 1 kill -KILL $(pid_of 6 ${1}1)
         fi
-        await 25 1 'ending the' ${1}0
+        await 25s 1 'ending the' ${1}0
         has 0 'ending the' ${1}0
       }
       (control trial calm) & calm=$!
@@ -341,7 +341,7 @@ static const sennit::test::Scenarios kTable{
       limit=20 control launch alone $second 2 0 finishes_when_full
       launch first $first 1 $1 runs_until_end &
       control await 60 2 ^pid
-      limit=20 must launch second $second 2 0 finishes_when_full
+      limit=20s must launch second $second 2 0 finishes_when_full
       has 4 ^finished
     )sh"},
 

@@ -21,7 +21,7 @@ static const sennit::test::Scenarios kTable{
       control await 20 4 ^saved
       lose_first
       has_ended() { ! kill -0 $second 2>/dev/null; }
-      must within 30 has_ended
+      must within 30s has_ended
     )sh"},
 
     // The first machine is cut off, and its ranks crash. The cut may outlast the two minutes of their restarts' `join`.

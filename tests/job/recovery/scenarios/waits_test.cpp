@@ -45,7 +45,7 @@ END
       control await 30 6 ^pid
       if [[ $1 == launcher ]]; then host=0 victim=launcher0; else host=2 victim=2; fi
       control netlab on $host kill -KILL $(pid_of $victim)
-      [[ $1 == relaunched ]] || { must await 35 2 'Closed: the job cannot recover'; exit; }
+      [[ $1 == relaunched ]] || { must await 35s 2 'Closed: the job cannot recover'; exit; }
       wait "${launchers[2]}"
       netlab on 2 "$sennit" run -n 3 --nodes 3 --node-rank 2 --root h0:7000 -- "$python" rank.py >>"$log" 2>&1 &
       must await 30 3 ^recovered
@@ -165,7 +165,7 @@ END
       done
       control await 30 3 ^joined
       netlab on 2 sh -c "ip link set eth0 down; kill -KILL $(<pid2); sleep 2; ip link set eth0 up; ip addr add fd00::3/64 dev eth0"
-      must await 22 3 ^finished
+      must await 22s 3 ^finished
     )sh"},
 
     {.name = "distant_finish_fails_late", .seconds = 30, .open = "it takes over 11 s", .script = R"sh(
@@ -266,7 +266,7 @@ END
       logged job 60 -n 2 --keep-going -- "$python" rank.py; control is $? 1
       export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
       RANK=1 "$python" rank.py &
-      RANK=0 logged timeout 25 "$python" rank.py; status=$?
+      RANK=0 logged timeout 25s "$python" rank.py; status=$?
       control has 1 ^recovers
       is $status 1
     )sh"},

@@ -8,7 +8,7 @@ static const sennit::test::Scenarios kTable{
         lab $1 clean
         machines $1 7000 0 -n $((2 * $1)) -- "$python" "$here/partly_finished_farm.py" >>$log 2>&1
         control within 60 test -e up
-        netlab on 0 timeout 40 "$sennit" top | grep ' ranks on ' | tail -n 10 >views
+        netlab on 0 timeout 40s "$sennit" top | grep ' ranks on ' | tail -n 10 >views
         netlab down
         has 10 . views
       }

@@ -73,7 +73,7 @@ END
       lab 3
       SENNIT_PEER_TIMEOUT=5min machines 3 7000 0 -n 3 -- "$python" rank.py >>"$log" 2>&1
       control await 30 3 ^pid
-      watch() { netlab on 0 timeout $1 sennit top --job night $(pid_of 0) | grep ^night >views; }
+      watch() { netlab on 0 timeout $1s sennit top --job night $(pid_of 0) | grep ^night >views; }
       watch 15
       control has + "slowest machine is $(netlab addr 2)" views; control has 0 '2 machines' views
       (sleep 3; netlab on 2 kill -STOP $(pid_of 2)) &

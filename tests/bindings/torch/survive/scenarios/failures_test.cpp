@@ -163,7 +163,7 @@ static const Scenarios kTable{
      .script = R"sh(
       trial() { OMP_NUM_THREADS=1 logged job $1 -n 2 --grace 1 -- $python $here/waiting_receiver.py named $2 kept; }
       control trial 60 3
-      trial $((SECONDS + 10)) 2
+      trial $((SECONDS + 10))s 2
       has + 'rank 0 has ended its round without sending'
     )sh"},
     {.name = "a_message_across_a_commit_is_refused", .script = R"sh(

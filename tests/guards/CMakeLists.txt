@@ -1,0 +1,8 @@
+# Guards against stalls. See docs/internals/scenarios.md.
+foreach(program clock timeout)
+  add_executable(guard_${program} ${program}.cpp)
+  target_include_directories(guard_${program} PRIVATE ..)
+  set_target_properties(guard_${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/bin)
+endforeach()
+set_target_properties(guard_clock PROPERTIES OUTPUT_NAME guard-clock)
+set_target_properties(guard_timeout PROPERTIES OUTPUT_NAME timeout)
