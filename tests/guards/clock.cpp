@@ -1,5 +1,6 @@
 // guard-clock PID: measures, in the background, how much time that process and its descendants lose because others use
-// their cores. A guard against a stall does not count that time. Sleeping, running and waiting for each other all count.
+// their cores. A guard against a stall does not count that time. Sleeping, running and waiting for each other all
+// count.
 #include <fcntl.h>
 #include <sched.h>
 
@@ -80,7 +81,7 @@ Seconds lost_between(const Sample& before, const Sample& after) {
 }
 
 void record(const char* path, Seconds lost) {
-  const int file = open(path, O_WRONLY | O_CREAT, 0644);
+  const int file = open(path, O_WRONLY);          // The test may have ended meanwhile, and removed it.
   dprintf(file, "%15.0f\n", lost.count() * 1e6);  // In place, so that a reader never finds the file empty.
   close(file);
 }
@@ -102,7 +103,7 @@ int main(int argc, char** argv) {
   using namespace sennit::test;
   const char* path = std::getenv(kGuardClockVariable);
   if (argc != 2 || path == nullptr) return std::fputs("usage: GUARD_CLOCK=FILE guard-clock PID\n", stderr), 2;
-  record(path, {});
+  std::ofstream(path) << "0\n";
   if (accompany(std::atoi(argv[1]), [&](int descriptor) { measure(argv[1], descriptor, path); })) return 0;
   return std::perror("guard-clock cannot follow that process"), 1;
 }

@@ -13,7 +13,8 @@ namespace sennit::test {
 /// The variable that names the file in which `guard-clock` keeps the microseconds that it has excused so far.
 inline constexpr const char* kGuardClockVariable = "GUARD_CLOCK";
 
-/// Calls `body(descriptor)` in an orphan, whose only open file is that descriptor of `process`. Returns whether it began.
+/// Calls `body(descriptor)` in an orphan, whose only open file is that descriptor of `process`. Returns whether it
+/// began.
 template <class Body>
 bool accompany(pid_t process, const Body& body) {
   const int descriptor = int(syscall(SYS_pidfd_open, process, 0));

@@ -10,8 +10,6 @@ set(CMAKE_BUILD_RPATH_USE_ORIGIN OFF) # A program that is copied, or is set-user
 add_executable(scenarios runner.cpp ${tables})
 target_link_libraries(scenarios PRIVATE test_support fmt::fmt)
 target_compile_options(scenarios PRIVATE -O0)
-add_subdirectory(${tests}/guards ${PROJECT_BINARY_DIR}/tests/guards)
-add_dependencies(scenarios guard_clock guard_timeout)
 # Every table has the same name, and includes next to nothing.
 set_target_properties(scenarios PROPERTIES UNITY_BUILD OFF RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 

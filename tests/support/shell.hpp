@@ -22,15 +22,19 @@ struct ShellResult {
 
 inline constexpr int kShellSeconds = 240;
 
-/// Runs a bash script to its end, or for `limit_seconds`. The programs of this build come first in its PATH.
+/// Runs a bash script to its end, or for `limit_seconds`. The programs of this build come first in its PATH. That limit
+/// and those of its `timeout` commands are guards against stalls, as in docs/internals/scenarios.md.
 inline ShellResult shell(const std::string& script, int limit_seconds = kShellSeconds) {
   std::string quoted;
   for (const char letter : script) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
   // Open MPI 4's launchers and daemons make and remove a folder that they all share. One that loses the race fails.
   const std::string mpi_folder = "/tmp/sennit-test-mpi." + std::to_string(std::random_device()());
+  const std::string guard_clock = mpi_folder + ".guard-clock";
   // Most scripts begin with a first job. Those about that word unset it.
-  const std::string command = "SENNIT_MAY_START_FRESH=1 OMPI_MCA_orte_tmpdir_base=" + mpi_folder +
-                              " PATH='" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR "/tests':$PATH timeout -k 5 " +
+  const std::string command = "export SENNIT_MAY_START_FRESH=1 OMPI_MCA_orte_tmpdir_base=" + mpi_folder +
+                              " GUARD_CLOCK=" + guard_clock +
+                              " PATH=\"" SENNIT_BUILD_DIR "/tests/guards/bin:" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR
+                              "/tests:$PATH\"; guard-clock $$; timeout -k 5 " +
                               std::to_string(limit_seconds) + " bash -c '" + quoted + "' </dev/null 2>&1";
   ShellResult result;
   FILE* pipe = popen(command.c_str(), "r");
@@ -43,6 +47,7 @@ inline ShellResult shell(const std::string& script, int limit_seconds = kShellSe
   if (WIFEXITED(status)) result.status = WEXITSTATUS(status);
   std::error_code ignored;
   std::filesystem::remove_all(mpi_folder, ignored);
+  std::filesystem::remove(guard_clock, ignored);
   return result;
 }
 
