@@ -166,3 +166,4 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [leavers-evidence.md](leavers-evidence.md): a machine leaves only once a restore has been rehearsed without it.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
+- [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.

@@ -556,7 +556,7 @@ static const sennit::test::Scenarios kTable{
      .open = "No error comes",
      .script = R"sh(
       trial() {
-        logged job 20 -n 2 --keep-going -- $python $here/on_disks.py a 00 disagree "$@"
+        logged job 20s -n 2 --keep-going -- $python $here/on_disks.py a 00 disagree "$@"
         holds $? '<' 124
         has 2 InvalidArgument
       }
@@ -596,7 +596,7 @@ static const sennit::test::Scenarios kTable{
      .script = R"sh(
       control cc -shared -fPIC -include unistd.h -include sys/stat.h -o stall.so -x c - <<<'
         int fsync(int file) { while (!access("broken", F_OK)) mkdir("stalled", 0700), sleep(1); return fdatasync(file); }'
-      trial() { logged job 20 -n 2 -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py $1 00 7 flush; }
+      trial() { logged job 20s -n 2 -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py $1 00 7 flush; }
       control trial a
       touch broken
       trial b; status=$?

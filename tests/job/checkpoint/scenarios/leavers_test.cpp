@@ -266,7 +266,7 @@ static const sennit::test::Scenarios kTable{
       trial() {
         limit 20 20 20; LD_PRELOAD=$tmp/stall.so begin 012 '' 1 9; await_parts 1 1 1
         netlab on $1 touch $tmp/own/$2; rm started.*; netlab on 2 kill -USR1 $(pid_of 2)
-        must within 20 has_left; must wait ${launchers[2]}; must has_parts $((1 - $1)) 2
+        must within 20s has_left; must wait ${launchers[2]}; must has_parts $((1 - $1)) 2
         end
       }
       control trial $1 sound; ((++jobs))
@@ -347,7 +347,7 @@ static const sennit::test::Scenarios kTable{
       trial() {
         SENNIT_PEER_TIMEOUT=100s begin 0123 '' 1 "$@"; control await 60 4 ^ready; rm started.*
         for slot in 3 2 1 0; do
-          netlab on $slot kill -USR1 $(pid_of $slot); must within 40 has_left $slot; wait ${launchers[slot]}; is $? $((slot ? 0 : 75))
+          netlab on $slot kill -USR1 $(pid_of $slot); must within 40s has_left $slot; wait ${launchers[slot]}; is $? $((slot ? 0 : 75))
         done
       }
       control trial 9; ((++jobs))
