@@ -24,6 +24,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
 - [endings.md](endings.md): how a job's end becomes an exit status, and why a lost team needs the caller's word.
 - [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
+- [rolls.md](rolls.md): why a history begins only on the user's word, and how a job knows that it has enough disks, with a model.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
 - [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.
 - [hidden-state.md](hidden-state.md): what hooks keep, and random numbers on the way back to a commit.

@@ -12,7 +12,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 |---|---|---|
 | K1 | Ranks with notice wait for replacements until they are killed, and take their copies along. | **Open:** `second_notice_without_folder_outlasts_endless_wait`. Only the last ranks of a job without a folder still wait. The loss is fixed: `notice_in_endless_wait_loses_state`. |
 | K2 | A small MPI send succeeds before it is received. | **Open:** `mpi_small_send_succeeds_unreceived`. |
-| K3 | A job that has none of the earlier disks finds nothing saved. | [Shown to be impossible](unseen-disks.md#what-no-job-can-know): `job_without_disks_finds_nothing_saved`. |
+| K3 | A job that has none of the earlier disks finds nothing saved. | [Fixed](rolls.md): `job_without_disks_finds_nothing_saved`. |
 | K4 | A training that shrinks drops the lost ranks' state, and repeats or skips samples. | Fixed: `shrinking_drops_committed_state`. |
 | K5 | `restarted` discards a confirmed message that Python had handed back. | Fixed: `PutBack.EveryMessageOutlivesTheApplicationsWordThatItsSenderHasRestarted`. `recover` still discards it, since nothing may cross a recovery. |
 | K125 | Notices on either side of one `should_resize` lose a part. | Fixed: `notice_in_endless_wait_loses_state`. |
@@ -42,7 +42,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 | K126 | A repeated `--begin` starts a second job of one name. | **Open:** `begin_starts_second_job_behind_cut`. Without a cut it is fixed: `begin_starts_second_job`. |
 | K127 | A later Open MPI silently loses the plug-in's repairs. | Fixed: `later_open_mpi_loses_repairs`. It is refused. |
 | K128 | An address's earlier holder passes for the peer, and only 1,024 old lives are refused. | Both are fixed: `restarted_keeps_earlier_holders_message` and `restart_admits_ancient_life`. |
-| K129 | `restore` succeeds on ranks that get no part. | **Open:** `further_ranks_restore_nothing`. |
+| K129 | `restore` succeeds on ranks that get no part. | Fixed: `further_ranks_restore_nothing`. |
 | K130 | An accumulate that a second computation finishes mixes two roundings. | [Fixed](accumulate.md#telling-two-computations-apart): `tally_mixes_computations`. |
 | K131 | Fortran's requests use temporary copies. | **Open:** `fortran_hides_what_argument_is`. Sends are fixed: `Fortran.TheBytesThatTheCallerNamedAreMovedOrTheCallIsRefused`. |
 

@@ -111,11 +111,11 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [lost_lender_calls_version_lost](lost_lender_calls_version_lost.md) | fixed | A machine that failed amid a restore made an intact version count as lost |
 | [stalled_disk_blocks_flush](stalled_disk_blocks_flush.md) | open | Some calls wait for as long as a disk stalls |
 | [later_spare_is_never_told](later_spare_is_never_told.md) | fixed | A spare that came after the first write was never told of a version |
-| [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | partly fixed | A job with room to grow was refused a version, on all the disks that it ever had |
+| [room_to_grow_refuses_whole_disks](room_to_grow_refuses_whole_disks.md) | fixed | A job with room to grow was refused a version, on all the disks that it ever had |
 | [silent_team_holds_up_first_flush](silent_team_holds_up_first_flush.md) | partly fixed | Another team's silent rank held a first restore or save up for 17 s |
 | [resize_flushes_to_leavers_disks](resize_flushes_to_leavers_disks.md) | fixed | `resize` flushes some parts only to the disks of machines that leave |
-| [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | open | The further ranks of a larger job restore nothing |
-| [further_teams_are_not_restored](further_teams_are_not_restored.md) | partly fixed | A job with fewer teams left the others' work out, with no error |
+| [further_ranks_restore_nothing](further_ranks_restore_nothing.md) | fixed | The further ranks of a larger job restore nothing |
+| [further_teams_are_not_restored](further_teams_are_not_restored.md) | fixed | A job with fewer teams left the others' work out, with no error |
 | [verify_passes_folder_without_a_team](verify_passes_folder_without_a_team.md) | fixed | `verify` passed a copy that lacked a whole team |
 | [longer_history_hides_earlier_one](longer_history_hides_earlier_one.md) | fixed | A second history removed the first, once it had reached its number |
 | [successors_restore_throws_after_filling](successors_restore_throws_after_filling.md) | partly fixed | A successor's restore threw after it had filled the buffers |
