@@ -32,6 +32,11 @@ Before a machine may go, the code of a restore must find each checkpoint in the 
 Two cases need less than wholeness. A disk with only marks could make no version whole, so it need only pass those on. And if a team commits a later version while the leaver looks, and the leaver has no file of that, the disks that wrote it answer for it. Without this the leaver could chase a fast writer for ever.
 One case needs more. If the stayers have each part once but none could take a further copy, the leaver still fails, as it did before, since the version would have lost its protection.
 
+## What went wrong on the way
+
+- At first every leaving process greeted every other, so a job that left as a whole would have opened a session between each pair of ranks. A process now asks its own machine's first, one at a time, and most are relieved by that.
+- The first scenario of chained leavers demanded that nobody is ever told to keep a disk. But if all members leave, the job may end before a spare has finished, and that spare is rightly told so.
+
 ## Costs and limits
 
 - Each heir reads its files of the latest version once for each leaving machine. An ordinary `resize` used to read nothing after its flush. That has been tried with parts of 2.5 MB on four machines, and not at scale.
@@ -39,4 +44,5 @@ One case needs more. If the stayers have each part once but none could take a fu
 - A folder is the job's once a member has made a checkpoint with it. A spare that leaves earlier cannot know of it, apart from the first quarter of a peer timeout, for which it waits. Its tokens go with it, so a later job that lacks too many is refused.
 - A spare knows a folder only by the members' paths.
 - A spare with notice that reaches no member has no evidence, so it ends as an unfinished job does, even if the job has no folder.
+- A power cut, or the heir's own notice, in the moment in which the tokens move loses them. The leaver then does not succeed, and a later job may need the word on missing disks.
 - A process whose job ends before it can leave only logs that its disk must be kept.

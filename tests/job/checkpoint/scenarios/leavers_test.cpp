@@ -126,6 +126,16 @@ static const sennit::test::Scenarios kTable{
       spares_leave 012
       must test -e disk0/$mark
     )sh"},
+    // Three of four machines leave at once, and keep their disks. No later job has the word on missing disks.
+    {.name = "heir_counts_in_place_of_leavers", .script = kNotice + R"sh(
+      export SENNIT_MAY_SHRINK=1 SENNIT_MAY_GROW=1
+      on_machines 0123 '' 8 flush; export SENNIT_MAY_START_FRESH=0
+      SHRINK=1 begin 0123 '' 0; control await 60 4 '^ready with 8'
+      notify 1 2 3; netlab on 0 kill -KILL $(pid_of 0); wait
+      on_machines 0 '' 9 flush; has 1 '^restored 8'
+      on_machines 123 --keep-going; has 0 ^restored; has + SENNIT_MAY_LACK_DISKS
+      on_machines 3210 ''; has + '^restored 9'; has 0 '^restored 8'
+    )sh"},
     // Some of four machines write a version. In the next job any are spares, and any leave at once with their disks.
     {.name = "chained_leavers", .cases = {"1", "2"}, .script = kHeirs + R"sh(
       RANDOM=$1; export SENNIT_MAY_SHRINK=1 SENNIT_MAY_GROW=1 SHRINK=1
