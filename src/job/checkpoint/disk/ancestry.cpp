@@ -8,13 +8,13 @@ namespace sennit::checkpoint {
 namespace {
 
 /// What follows the ancestors in their file.
-struct Trailer {
-  bool operator==(const Trailer&) const = default;
+struct AncestryTrailer {
+  bool operator==(const AncestryTrailer&) const = default;
 
   WriteId id;
   std::uint64_t checksum = 0;
 };
-static_assert(sizeof(Ancestor) == 48 && sizeof(Trailer) == 48);
+static_assert(sizeof(Ancestor) == 48 && sizeof(AncestryTrailer) == 48);
 
 /// Whether their names alone show that the later write does not stem from the earlier.
 bool is_foreign_to(const WriteId& earlier, const WriteId& later) {
@@ -25,14 +25,14 @@ bool is_foreign_to(const WriteId& earlier, const WriteId& later) {
 /// Returns nothing if the file is damaged.
 std::optional<Ancestry> ancestry_in(OpenFile& file, const WriteId& id) {
   const std::uint64_t size_bytes = file.size_bytes();
-  if (size_bytes < sizeof(Trailer)) return std::nullopt;
-  const std::uint64_t body_bytes = size_bytes - sizeof(Trailer), count = body_bytes / sizeof(Ancestor);
+  if (size_bytes < sizeof(AncestryTrailer)) return std::nullopt;
+  const std::uint64_t body_bytes = size_bytes - sizeof(AncestryTrailer), count = body_bytes / sizeof(Ancestor);
   if (body_bytes % sizeof(Ancestor) != 0 || count > kMostAncestors) return std::nullopt;
   Ancestry ancestry{std::vector<Ancestor>(count)};
-  Trailer trailer;
+  AncestryTrailer trailer;
   file.read(0, std::as_writable_bytes(std::span(ancestry.ancestors)));
   file.read(body_bytes, bytes_of(trailer));
-  if (trailer != Trailer{id, extend_checksum(0, ancestry.bytes())}) return std::nullopt;
+  if (trailer != AncestryTrailer{id, extend_checksum(0, ancestry.bytes())}) return std::nullopt;
   return ancestry;
 }
 
@@ -58,7 +58,7 @@ std::optional<Ancestry> Ancestry::read(ReadableFiles& files, const Path& folder,
 }
 
 void Ancestry::write(FileSystem& files, const Path& file, const WriteId& id) const {
-  const Trailer trailer{id, extend_checksum(0, bytes())};
+  const AncestryTrailer trailer{id, extend_checksum(0, bytes())};
   files.write(file, bytes(), bytes_of(trailer));
 }
 

@@ -6,8 +6,6 @@
 
 namespace sennit::checkpoint {
 
-using Kind = Collective::Kind;
-
 void Load::read(ReadableFiles& files, std::span<const Part> parts) {
   for_each_stored(files, {&site_.folder.path, 1}, id_, parts, [this](const Path&, Part part, const StoredPart& stored) {
     const std::uint64_t before = std::exchange(failure_, 0);
@@ -35,7 +33,7 @@ std::vector<Part> Load::missing() const {
 }
 
 void Load::count(void (Load::*if_complete)(), void (Load::*otherwise)()) {
-  after({Kind::all_reduce, found_, found_, ReduceOp::max},
+  after({Collective::Kind::all_reduce, found_, found_, ReduceOp::max},
         [=, this] { (this->*(missing().empty() ? if_complete : otherwise))(); });
 }
 
@@ -53,7 +51,7 @@ void Load::find_neighbours() {
   const std::uint64_t before = failure_;  // A new machine has no folder yet.
   attempt([&] { own = site_.files.identity(site_.folder.path); });
   failure_ = before;
-  after({Kind::all_gather, {&own, 1}, identities_}, [this] { read_missing(); });
+  after({Collective::Kind::all_gather, {&own, 1}, identities_}, [this] { read_missing(); });
 }
 
 void Load::read_missing() {
@@ -112,7 +110,7 @@ void Load::forget() {
   // sync.
   attempt([this] { site_.files.sync(site_.folder.path); });
   store_.forget();
-  after({Kind::barrier}, [this] { take_in(); });
+  after({Collective::Kind::barrier}, [this] { take_in(); });
 }
 
 void Load::take_in() {
@@ -121,7 +119,7 @@ void Load::take_in() {
     set_saver(copy.bytes(), part < seat.placement.size() ? seat.slot_of(part) : kNoSlot);
   store_.new_candidate(static_cast<std::uint32_t>(id_.parts)) = {id_.version, static_cast<std::uint32_t>(id_.parts),
                                                                  std::move(copies_)};
-  after({Kind::barrier}, [this] { store_.commit(); });
+  after({Collective::Kind::barrier}, [this] { store_.commit(); });
 }
 
 }  // namespace sennit::checkpoint
