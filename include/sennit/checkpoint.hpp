@@ -159,8 +159,8 @@ class SENNIT_API Checkpoint {
 
   /// Fills the buffers from the latest complete version, and makes new copies for those that were lost. If nothing was
   /// ever saved the result is false, and the caller must set its state to that of the start.
-  /// Every rank throws `data_lost` if any part has no intact copy left, and `invalid_argument` if any rank lists a
-  /// buffer that it did not save or that does not fit. The checkpoint stays usable, and no buffer has been changed.
+  /// Every rank throws `data_lost` if any part has no intact copy left, and `invalid_argument` if a `may_` option is
+  /// missing, or a buffer was not saved or does not fit. The checkpoint stays usable, and no buffer has been changed.
   [[nodiscard]] Restored restore(const NamedBuffers& buffers = {}, const OnWait& on_wait = {});
 
   /// Fails, on every rank, a save that this rank has not ended, and all later calls until the next epoch. It is for a

@@ -177,7 +177,7 @@ static const sennit::test::Scenarios kTable{
       lab 3 clean
       machines 3 7000 40 -n 3 --name first -- own_disks 01 >>"$log" 2>&1
       wait
-      control rm -r disk-2
+      control rm -r disk-2; export SENNIT_MAY_LACK_DISKS=1
       machines 3 7001 40 -n 3 --name second -- own_disks none >>"$log" 2>&1
       wait
       has 3 'step 1 has part right'

@@ -210,7 +210,7 @@ const Scenarios kTable{
         has 2 "^begins at step $1 with the anchor 0.0"
       }
       control train 0
-      control rm -r disk0/run
+      control rm -r disk0/run; export SENNIT_MAY_LACK_DISKS=1
       control train 5
       control rm -r disk1/run
       train 10
