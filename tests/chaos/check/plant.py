@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 from check import judge_elastic, judge_mesh
 from check.judge_jobs import Event, Record, only
+from check.plant_chains import CHAINS
 from check.verdict import SECOND, Verdict
 from clients.record import (
     BUFFERED,
@@ -570,6 +571,8 @@ TEAMS = [
 ]
 PLANTS = dict(
     shared_disk=DISKS,
+    chains=CHAINS,
+    short_chain=CHAINS,
     elastic=ELASTIC,
     teams=TEAMS,
     notices=[(65, "a last copy leaves", edit("restored", what="data_lost"))],

@@ -195,7 +195,8 @@ TEST_P(NamedTrial, KeepsEveryPromiseAndItsJudgeFindsPlantedErrors) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-INSTANTIATE_TEST_SUITE_P(, NamedTrial, testing::Values("storm", "python", "replace", "plain", "launches"),
+INSTANTIATE_TEST_SUITE_P(, NamedTrial,
+                         testing::Values("storm", "python", "replace", "plain", "launches", "short_chain"),
                          [](const auto& info) { return info.param; });
 #endif
 

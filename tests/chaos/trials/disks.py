@@ -1,21 +1,18 @@
 """Trials of checkpoints on disk: jobs follow each other, and each but the last ends in a power cut."""
 
 import contextlib
-import fcntl
 import glob
 import json
 import os
 import random
-import struct
 import subprocess
 import time
 
 from lab.hosts import CLIENTS, wait_for
+from lab.own_disk import cut_power, make_image
 from trials.jobs import MILD, Job
 
 HOSTS = 4
-# EXT4_IOC_SHUTDOWN, with the flag that writes neither the journal nor any data.
-SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 def run(*command: str) -> None:
@@ -31,8 +28,7 @@ class Disk:
         self.format()
 
     def format(self) -> None:
-        run("truncate", "--size=96M", f"{self.image}.new")
-        run("mkfs.ext4", "-q", "-m0", f"{self.image}.new")
+        make_image(f"{self.image}.new", "96M")
         os.replace(f"{self.image}.new", self.image)
         run("mount", "-o", "loop", self.image, self.path)
 
@@ -43,11 +39,6 @@ class Disk:
         """The copy is a new file, since the hosts of another trial may keep the old file system open."""
         run("cp", "--sparse=always", source, f"{target}.new")
         os.replace(f"{target}.new", target)
-
-    def cut_power(self) -> None:
-        folder = os.open(self.path, os.O_RDONLY)
-        fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSH)
-        os.close(folder)
 
     def come_back(self, image: str = "") -> None:
         self.unmount()
@@ -147,7 +138,7 @@ def jobs_on_disks(folder: str, seed: int, disks: list[Disk]) -> None:
                 time.sleep(dice.random())
                 job.kill_machines(range(HOSTS))
                 for disk in disks:
-                    disk.cut_power()
+                    cut_power(disk.path)
         if is_last or job.truth["stuck"]:
             break
         for disk in disks:

@@ -36,6 +36,10 @@ class Job(Lab):
             self.echo()
         for host in range(hosts):
             self.add_disk(host)
+        self.launch_all()
+
+    def launch_all(self) -> None:
+        for host in range(self.hosts):
             self.launch(host)
 
     def add_disk(self, host):

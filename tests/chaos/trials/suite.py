@@ -12,15 +12,26 @@ import traceback
 from collections.abc import Callable, Iterator
 from unittest import mock
 
-from check import evidence, judge_disks, judge_elastic, judge_jobs, judge_load, judge_mesh, judge_programs, plant
+from check import (
+    evidence,
+    judge_chains,
+    judge_disks,
+    judge_elastic,
+    judge_jobs,
+    judge_load,
+    judge_mesh,
+    judge_programs,
+    plant,
+)
 from check.verdict import Verdict
 from lab.hosts import Lab
-from trials import disks, elastic, jobs, loads, mesh, programs
+from trials import chains, disks, elastic, jobs, loads, mesh, programs
 
 FAMILIES = (
     (loads, judge_load),
     (jobs, judge_jobs),
     (disks, judge_disks),
+    (chains, judge_chains),
     (elastic, judge_elastic),
     (mesh, judge_mesh),
     (programs, judge_programs),
