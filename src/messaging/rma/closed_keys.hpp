@@ -17,6 +17,9 @@ class ClosedKeys {
  public:
   /// Stands for a refusal that is in doubt. No peer is sent it.
   static constexpr Errc kInDoubt = Errc::try_again;
+  /// Sent in place of `revoked` for a write or atomic that an exit has stopped. Its initiator must bar fences, as it
+  /// must not for an owner that lives on.
+  static constexpr Errc kRevokedByExit = Errc::peer_closed;
   enum class Cause : std::uint8_t { program, exception, exit };
 
   /// Call as each epoch of a job begins. Until the first, every refusal is `bad_key`.

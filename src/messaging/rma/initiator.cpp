@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "base/memory_range.hpp"
 #include "messaging/rma/atomics.hpp"
+#include "messaging/rma/closed_keys.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -210,6 +211,10 @@ void Initiator::write_terms(Request& request, OutRecord& record) {
 
 bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {
   if (request.stage != Stage::awaiting || (status.ok() && reply_size(request) != 0)) return false;
+  if (status == ClosedKeys::kRevokedByExit) {
+    requests_.bar_fences(peer_state.peer);
+    status = {Errc::revoked, status.outcome()};
+  }
   if (status == Errc::revoked) revoker_ = peer_state.peer;
   finish(peer_state, request, status);
   return true;
@@ -258,9 +263,7 @@ void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
   if (request.disowned && request.operation == Operation::write && !status.ok())
     status = {Errc::canceled, status.outcome()};
-  // An exit has stopped it. In a job, a region that its owner's leaving has closed gives `revoked`.
-  if (status == Errc::canceled || (status == Errc::revoked && request.operation != Operation::read))
-    requests_.bar_fences(peer_state.peer);
+  if (status == Errc::canceled) requests_.bar_fences(peer_state.peer);
   if (request.disowned && status.ok() && reply_size(request) != 0) status = {Errc::canceled, Outcome::happened};
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);

@@ -200,7 +200,7 @@ void Responder::landed(PeerState& peer_state, std::size_t size) {
     // An exit has stopped it, so what is ordered after it must not arrive. Both codes tell the initiator so.
     with_lost_bytes_.insert(peer_state.peer);
     const bool is_in_job = regions_.refusal_of(incoming.access.key) == Errc::revoked;
-    incoming.status = {is_in_job ? Errc::revoked : Errc::canceled,
+    incoming.status = {is_in_job ? ClosedKeys::kRevokedByExit : Errc::canceled,
                        incoming.atomic ? Outcome::did_not_happen : incoming.status.outcome()};
   }
   if (!incoming.status.ok()) {

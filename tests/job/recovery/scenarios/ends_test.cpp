@@ -152,6 +152,11 @@ static const sennit::test::Scenarios kTable{
       each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
     )sh"},
 
+    // Only an exit bars the fences that follow a refused write.
+    {.name = "revoked_write_bars_later_fences", .cases = {"plain", "survive"}, .script = R"sh(
+      must logged job 30 -n 2 -- fence_after_recovery $1
+    )sh"},
+
     // A lent region closes as an exit begins. A limit: before the library can know of it, only `allocate` is safe.
     {.name = "exit_serves_lent_memory", .cases = {"heap", "stack", "libc"}, .script = R"sh(
       must logged job 30 -n 2 -- dead_memory $1

@@ -72,6 +72,38 @@ SENNIT_PROGRAM(stopped_waiter) {
   return job.endpoint().async_read(Peer(1), source, bytes_of(value)).wait().status.ok() ? 0 : 1;
 }
 
+// An exception closes a region of rank 1, which lives on. An endpoint of the program's own writes to it, and outlasts
+// the recovery.
+SENNIT_PROGRAM(fence_after_recovery) {
+  Job job = Job::join({.survive = std::string(argv[1]) == "survive"});
+  const auto other = Peer(1 - job.rank());
+  AddressVector peers(job.domain());
+  CompletionQueue queue(job.domain());
+  Endpoint own(job.domain(), peers, queue);
+  for (const Address& address : job.all_gather(own.address())) peers.insert(address);
+  std::array<long, 1> word{};
+  RemoteAddress target;
+  try {
+    const MemoryRegion region(job.domain(), word);
+    target = job.all_gather(region.remote())[1];
+    if (job.rank() == 1) throw std::range_error("the program's own");
+  } catch (const std::range_error&) {
+    std::ofstream("closed").close();
+  }
+  try {
+    await_file("closed");
+    if (job.rank() == 0) own.async_write(other, target, word).wait().status.check();
+    job.barrier();
+    return 2;
+  } catch (const PeerFailed&) {
+    job.recover();
+  }
+  Request last = job.rank() == 0 ? own.async_send(other, 1, word, {.fence = true}) : own.async_receive(other, 1, word);
+  last.wait().status.check();
+  job.barrier();
+  return 0;
+}
+
 // dead_memory heap|stack|libc. Rank 0 reads a region of rank 1 during its exit. With `heap` that is lent memory, which
 // a handler has freed. The other two are exits of which the library does not know yet, and the region owns its memory.
 SENNIT_PROGRAM(dead_memory) {
