@@ -84,10 +84,12 @@ void refuse_if_sent_in_the_clear(const std::string& key) {
                 "`sennit mpirun` itself without SENNIT_ENCRYPT=0");
   }
   if (has_slurm_sent(key)) {
-    throw Error(Errc::bad_setting,
-                "Slurm has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Run `unset SENNIT_KEY` before "
-                "srun, and give all machines the same ~/.sennit/key, which a shared home does by itself. If the "
-                "machines and the network are all your own, you may set SENNIT_ENCRYPT=0 instead");
+    throw Error(
+        Errc::bad_setting,
+        "Slurm has sent SENNIT_KEY in the clear, so it cannot encrypt this job. Run `unset SENNIT_KEY` before "
+        "srun, and give all machines the same ~/.sennit/key, which a shared home does by itself. If a "
+        "script has set it on this machine, which looks the same after `exec`, write `PROGRAM; exit` in place "
+        "of `exec PROGRAM`. If the machines and the network are all your own, you may set SENNIT_ENCRYPT=0 instead");
   }
 }
 

@@ -61,13 +61,15 @@ TEST(Launchers, NoRankEncryptsWithAKeyThatSlurmHasSentToSeveralMachines) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const ShellResult result = job_script(SENNIT_SOURCE_DIR R"(/tests/job/bootstrap/slurm-cluster '
       srun -N 2 -n 2 sh -c "SENNIT_KEY=set-on-each-machine job_rank ring; exit"
+      srun -N 2 -n 2 sh -c "SENNIT_KEY=set-on-each-machine exec job_rank ring" || true
       export SENNIT_KEY=sent-by-slurm
       srun -N 1 -n 2 job_rank ring
       SENNIT_ENCRYPT=0 srun -N 2 -n 2 job_rank ring
       srun -N 2 -n 2 sh -c "job_rank ring; exit" || true
       srun -N 2 -n 2 job_rank ring || true')");
   EXPECT_EQ(occurrences(result, "ok 1 of 2"), 3) << result;
-  EXPECT_EQ(occurrences(result, "Run `unset SENNIT_KEY` before srun"), 4) << result;
+  EXPECT_EQ(occurrences(result, "Run `unset SENNIT_KEY` before srun"), 6) << result;
+  EXPECT_EQ(occurrences(result, "`PROGRAM; exit` in place of `exec PROGRAM`"), 6) << result;
 }
 
 TEST(Launchers, MachinesJoinThroughTheirRelaysUnderLossThoughTheRootIsLate) {

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 #include <optional>
+#include <regex>
 
 #include "base/job_key.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -35,14 +36,16 @@ bool holds_key(std::string_view variable) {
   return variable == kChosenKeyVariable || variable == bootstrap::kKeyVariable;
 }
 
-/// Whether the arguments spell a key out: as `SENNIT_KEY=TEXT`, after `-x` or `env`, or as `-genv SENNIT_KEY TEXT`.
+/// Whether the arguments spell a key out: as `SENNIT_KEY=TEXT` anywhere, or as `-genv SENNIT_KEY TEXT`.
 bool spells_key_out(const Words& arguments) {
-  const auto spells = [](const std::string& flag, const std::string& word) {
-    const std::size_t equals = word.find('=');
-    const bool passes_variable = flag.ends_with("-env") || flag.ends_with("-genv");
-    const bool assigns = equals != std::string::npos && equals + 1 < word.size();
-    // A word with a blank is a shell's command, which may read the key from a file.
-    return holds_key(word.substr(0, equals)) && (passes_variable || (assigns && word.find(' ') == std::string::npos));
+  const std::string name = fmt::format("({}|{})", kChosenKeyVariable, bootstrap::kKeyVariable);
+  const std::regex assignment(R"(\b)" + name + "=.");
+  // A shell's command may also read the key on the rank's machine, as by `SENNIT_KEY=$(cat file)`.
+  const std::regex shell_assignment(R"(\b)" + name + R"(="?[^"$`\s;])");
+  const auto spells = [&](const std::string& flag, const std::string& word) {
+    if ((flag.ends_with("-env") || flag.ends_with("-genv")) && holds_key(word)) return true;
+    const bool is_for_shell = flag.starts_with('-') && !flag.starts_with("--") && flag.ends_with('c');
+    return std::regex_search(word, is_for_shell ? shell_assignment : assignment);
   };
   return std::ranges::adjacent_find(arguments, spells) != arguments.end();
 }

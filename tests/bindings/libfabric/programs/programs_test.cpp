@@ -311,13 +311,22 @@ TEST(SennitMpirun, GivesMpirunNoKeyOfAnEncryptedJob) {
 }
 
 TEST(SennitMpirun, RefusesAKeyAmongTheArgumentsOfAnEncryptedJob) {
-  for (const char* flags : {"-x SENNIT_KEY=k", "-genv SENNIT_KEY k", "-env SENNIT_JOB_KEY k", "env A=b SENNIT_KEY=k"}) {
+  for (const char* flags :
+       {"-x SENNIT_KEY=k", "-genv SENNIT_KEY k", "-env SENNIT_JOB_KEY k", "env A=b SENNIT_KEY=k",
+        "-x 'SENNIT_KEY=two words'", "-x 'SENNIT_KEY=$k'", "--mca mca_base_env_list 'A=b;SENNIT_KEY=k'",
+        "sh -c 'SENNIT_KEY=k ./rank'", R"(bash -lc 'cd; export SENNIT_KEY="k"; ./rank')"}) {
     const ShellResult result = passed_to_mpirun("4.1.4", "", flags);
     EXPECT_THAT(result.output, HasSubstr("`SENNIT_KEY=... sennit mpirun ...`"));
     EXPECT_THAT(result.output, Not(HasSubstr("program")));
     EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_ENCRYPT=0", flags).output,
                 HasSubstr("-x SENNIT_MPIRUN_EXPORTED_KEY"));
   }
+}
+
+TEST(SennitMpirun, LetsARanksShellReadTheKeyOnItsOwnMachine) {
+  for (const char* flags : {"sh -c 'SENNIT_KEY=$(cat key) ./rank'", R"(bash -lc 'export SENNIT_KEY="`cat key`"')",
+                            "sh -c 'SENNIT_KEY= ./rank'", "-x SENNIT_KEY=", "-x MY_SENNIT_KEY=k"})
+    EXPECT_THAT(passed_to_mpirun("4.1.4", "", flags).output, HasSubstr("program <>"));
 }
 
 TEST(SennitMpirun, PassesTheKeyOnIfItHasEncryptionOff) {
