@@ -156,9 +156,10 @@ interface
   end subroutine
 
   ! Without `bind(c)`, so that it gets the compiler's own descriptor.
-  integer(c_int) function sennit_gfortran_is_exact(data, error)
+  integer(c_int) function sennit_gfortran_is_exact(data, error, array)
     import
     type(*), intent(in), target :: data(..)
     integer(c_int), intent(out), optional :: error
+    type(*), intent(in), optional, target :: array(..)
   end function
 end interface

@@ -501,10 +501,11 @@ void sennit_fortran_checkpoint_close(Checkpoint** checkpoint) {
 using namespace sennit::gfortran;
 
 // NOLINTBEGIN(readability-identifier-naming, bugprone-macro-parentheses): gfortran appends the underscore.
-int sennit_gfortran_is_exact_(const Descriptor* data, int* error) {
+int sennit_gfortran_is_exact_(const Descriptor* data, int* error, const Descriptor* array) {
   bool is_exact = false;
   report(error, [&] {
     data->require_exact(data->element_size);
+    if (array != nullptr) data->require_whole_in(*array);
     require(!data->hides_assumed_size(), kNoSize);
     is_exact = true;
     return SENNIT_OK;

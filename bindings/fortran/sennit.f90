@@ -215,7 +215,7 @@ contains
     type(sennit_remote) :: place
     if (.not. is_integer(from, number, error)) return
     if (.not. is_remote(remote, place, error)) return
-    if (.not. is_exact(section, error)) return
+    if (.not. is_exact(section, error, array)) return
     if (is_exact(buffer, error)) call sennit_c_read(job, number, place, buffer, section, array, error=error)
   end subroutine
 
@@ -230,7 +230,7 @@ contains
     type(sennit_remote) :: place
     if (.not. is_integer(to, number, error)) return
     if (.not. is_remote(remote, place, error)) return
-    if (.not. is_exact(section, error)) return
+    if (.not. is_exact(section, error, array)) return
     if (is_exact(data, error)) call sennit_c_write(job, number, place, data, section, array, request, error)
   end subroutine
 
@@ -386,12 +386,12 @@ contains
     end function
   end function
 
-  ! Whether `data` describes the memory that the caller named. If not, the call fails.
-  logical function is_exact(data, error)
-    type(*), intent(in), optional, target :: data(..)
+  ! Whether `data` describes the memory that the caller named. If not, the call fails. A section comes with its `array`.
+  logical function is_exact(data, error, array)
+    type(*), intent(in), optional, target :: data(..), array(..)
     integer(c_int), intent(out), optional :: error
     is_exact = .true.
-    if (IS_GFORTRAN .and. present(data)) is_exact = sennit_gfortran_is_exact(data, error) /= 0
+    if (IS_GFORTRAN .and. present(data)) is_exact = sennit_gfortran_is_exact(data, error, array) /= 0
   end function
 
   include "specifics.inc"

@@ -32,7 +32,7 @@ struct Descriptor {
       throw std::invalid_argument(
           "gfortran passes a section of an array of character(len=:) as other elements, and it looks like any array of "
           "text: pass one element at a time, or a derived type that holds the text. If the length is fixed, you may "
-          "also call sennit_c_send, sennit_c_all_gather and the like");
+          "also write sennit_c_ in place of sennit_, as in sennit_c_send or sennit_c_checkpoint_add");
     }
     // An array that `a = reshape(...)` has allocated has no span. Most old contents cannot be a larger element's size.
     constexpr std::size_t kBeyondAnyElement = std::size_t{1} << 40;
@@ -40,6 +40,15 @@ struct Descriptor {
     throw std::invalid_argument(
         "gfortran cannot say here where a component of an array, such as cells%vx, or an element of a polymorphic one "
         "lies: pass a plain array, and if an assignment has allocated that, all of it as a section, such as a(:)");
+  }
+
+  /// For a section. A polymorphic scalar shows only its declared type, so one of a derived type must fill an element.
+  void require_whole_in(const Descriptor& array) const {
+    if (rank != 0 || type != kDerived) return;
+    if (array.rank != 0 && array.element_size == element_size) return array.require_exact(element_size);
+    throw std::invalid_argument(
+        "gfortran shows only the declared type of a polymorphic scalar, so a `section` of a derived type must be an "
+        "element of its `array`: within `select type`, call sennit_c_read or sennit_c_write");
   }
 
   /// gfortran marks an assumed size by the upper bound -1. That gives the standard's extent of -1 only if the lower

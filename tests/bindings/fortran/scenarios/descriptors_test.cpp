@@ -41,7 +41,7 @@ static const Scenarios kTable{
     )sh"},
     // A polymorphic scalar moves whole, and an array of text is refused. A limit: a procedure of the program's gets a
     // copy of a component, with no call of Sennit's.
-    {.name = "fortran_hides_what_argument_is", .cases = {"copy", "polymorphic", "deferred"}, .script = R"sh(
+    {.name = "fortran_hides_what_argument_is", .cases = {"copy", "polymorphic", "section", "deferred"}, .script = R"sh(
       . "$here/unclear.sh"
       must ./unclear $1
     )sh"},

@@ -31,6 +31,8 @@ program unclear
     stop
   case ("polymorphic")
     call polymorphic
+  case ("section")
+    call polymorphic_section
   case ("deferred")
     texts = [mode, mode]
     texts(2) = transfer([1, 2, 3, 4], mode)
@@ -80,6 +82,34 @@ contains
     call post(got)
     call sennit_send(job, 0, 1, third)
     call sennit_wait(request)
+  end subroutine
+
+  ! The sections are polymorphic too, so the declared types agree, and only a part would move.
+  subroutine polymorphic_section
+    type(big), asynchronous, target :: lent(2)
+    class(cell), allocatable :: many(:)
+    class(cell), pointer :: place
+    type(sennit_region) :: region
+    type(sennit_remote) :: remote
+    integer :: codes(5)
+    any_cell = big(1, 2, 3, 4)
+    allocate (big :: many(2))
+    place => lent(2)
+    call sennit_register(job, lent, region, remote)
+    call sennit_write(job, 0, remote, any_cell, section=place, array=lent, error=codes(1))
+    call sennit_read(job, 0, remote, any_cell, section=place, array=lent, error=codes(2))
+    call sennit_write(job, 0, remote, any_cell, section=many(1), array=many, error=codes(3))
+    call sennit_write(job, 0, remote, any_cell, section=any_cell, array=any_cell, error=codes(4))
+    call sennit_all_gather(job, any_cell, lent, error=codes(5))
+    if (any(codes /= SENNIT_INVALID_ARGUMENT)) error stop "a polymorphic scalar was not refused"
+    select type (any_cell)
+    type is (big)
+      call sennit_write(job, 0, remote, any_cell, section=lent(2), array=lent)
+    end select
+    call sennit_c_write(job, 0, remote, cell(5, 6), section=lent(1)%cell, array=lent)
+    call sennit_deregister(region)
+    if (lent(1)%b /= 6) error stop "a component was not written"
+    got = transfer(lent(2), got)
   end subroutine
 
   subroutine complete
