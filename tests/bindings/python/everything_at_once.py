@@ -311,7 +311,10 @@ def dropping_thread():
                     or attempt.tag == CARELESS
                     or number >= attempt.floors[number // PER_LIFE, attempt.tag]
                 ), number
-            except (sennit.Truncated, sennit.Overtaken):
+            except sennit.Truncated:
+                attempt.note(int(worker.buffer[0]), False)
+            except sennit.Overtaken:
+                assert attempt.tag == CARELESS, f"message {worker.buffer[0]} was called overtaken"
                 attempt.note(int(worker.buffer[0]), False)
             except sennit.PeerFailed:
                 pass
