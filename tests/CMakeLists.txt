@@ -8,6 +8,7 @@ target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PRO
 target_compile_definitions(test_support PUBLIC SENNIT_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                            SENNIT_BUILD_DIR="${PROJECT_BINARY_DIR}")
 target_link_libraries(test_support PUBLIC GTest::gmock)
+set_target_properties(test_support PROPERTIES UNITY_BUILD OFF) # A program without the library takes only some of it.
 add_subdirectory(guards)
 add_dependencies(test_support guard_clock guard_timeout)
 add_library(test_main OBJECT main.cpp)
