@@ -177,13 +177,13 @@ std::unique_ptr<EndpointHandle> open_sibling(EndpointHandle& self, double peer_t
   return std::make_unique<EndpointHandle>(settings, options);
 }
 
-/// If this process exits with a status other than 0, a sibling sets that byte of these peers to 1. Python's own exit
-/// handlers are not shown the status.
+/// If this process exits with a status other than 0, a sibling sets that byte of these identities to 1. Python's own
+/// exit handlers are not shown the status.
 void report_failed_exit(EndpointHandle& self, double peer_timeout, const std::vector<std::string>& peers,
                         std::uint64_t key, std::uint64_t offset) {
   struct Report {
     std::pair<Settings, EndpointOptions> sibling;
-    std::vector<Address> peers;
+    std::vector<Identity> peers;
     RemoteAddress flag;
     pid_t process = getpid();
   };
@@ -199,7 +199,7 @@ void report_failed_exit(EndpointHandle& self, double peer_timeout, const std::ve
       Endpoint endpoint(domain, addresses, queue, report->sibling.second);
       std::vector<Request> writes;
       writes.reserve(report->peers.size());
-      for (const Address& peer : report->peers)
+      for (const Identity& peer : report->peers)
         writes.push_back(endpoint.async_write(addresses.insert(peer), report->flag, bytes_of(kOne)));
       (void)wait_all(writes);
     } catch (const std::exception& error) {
@@ -208,7 +208,7 @@ void report_failed_exit(EndpointHandle& self, double peer_timeout, const std::ve
   };
   auto report = std::make_unique<Report>(Report{sibling_of(self, peer_timeout), {}, {RegionKey{key}, offset}});
   report->sibling.second.buffers_outlast_exit = true;
-  for (const std::string& peer : peers) report->peers.push_back(address_from(peer));
+  for (const std::string& peer : peers) report->peers.push_back(Identity::parse(peer).value());
   (void)on_exit(send, report.release());
 }
 

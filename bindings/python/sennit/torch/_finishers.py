@@ -90,7 +90,7 @@ class Finishers:
         """Call as the process exits, after `leave_word`."""
         job = self._job
         with contextlib.suppress(Error):
-            if others := [str(job.peers.address_of(rank)) for rank in range(job.size) if rank not in self]:
+            if others := [self._identity_of(rank) for rank in range(job.size) if rank not in self]:
                 job._core.report_failed_exit(_PEER_TIMEOUT_SECONDS, others, _FAILURES_KEY, job.rank)
 
     def _exchange(self, rank: int, word: Any) -> Request[Any]:
@@ -98,7 +98,11 @@ class Finishers:
             messenger = Endpoint.__new__(Endpoint)
             messenger._adopt(self._job._core.sibling(_PEER_TIMEOUT_SECONDS))
             self._messenger = messenger
-        return self._messenger.atomic(str(self._job.peers.address_of(rank)), _TABLE, Op.bit_or, word)
+        return self._messenger.atomic(self._identity_of(rank), _TABLE, Op.bit_or, word)
+
+    def _identity_of(self, rank: int) -> str:
+        """The keys are chosen ones, so an address alone would be refused."""
+        return str(self._job.peers.identity_of(rank))
 
     def _learn(self, exchange: Request[Any], timeout: float) -> bool:
         """Returns whether the rank has answered."""
