@@ -27,7 +27,8 @@ constexpr char kChosenMark[] = "-chosen-";
 /// A rank asks once a second. It warns and gives up as late as one that joins a job.
 constexpr int kRequestsBeforeWarning = 5, kMostRequests = 120;
 constexpr char kRemedy[] =
-    "the job's key has not come from `sennit mpirun`. Let its machine reach this rank's ports, and do not redirect "
+    "the job's key has not come from `sennit mpirun`. Let its machine reach this rank's ports: set SENNIT_PORT to the "
+    "range that a firewall opens, or SENNIT_PROVIDERS=shm,tcp if it blocks UDP. Do not redirect "
     "the rank's standard error. Or give all machines, that one included, the same ~/.sennit/key, and unset SENNIT_KEY";
 
 std::string check_of(const Secret& key) { return to_hex(key.sign("sennit mpirun key check", {})); }

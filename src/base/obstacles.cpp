@@ -63,14 +63,6 @@ bool shows_nat(const Findings& findings) {
          (findings.never_answered && findings.last_translated != Time{});
 }
 
-std::string_view remedy_for_send_error(int error) {
-  if (error == EPERM)
-    return "a firewall rule here forbids it: open the ports of SENNIT_PORT, or avoid UDP with SENNIT_PROVIDERS=shm,tcp";
-  if (error == ENOBUFS) return "the table of neighbours may be full: see `sennit doctor`";
-  if (error == EMFILE) return "raise `ulimit -n`, or lower SENNIT_TCP_CONNECTIONS";
-  return "check `ip route`, or name another adapter in SENNIT_INTERFACE";
-}
-
 }  // namespace
 
 void note_obstacle(const Address& own, const Address& peer, Obstacle obstacle) noexcept {
@@ -93,6 +85,14 @@ void note_rejection(const Address& own, const Address& peer, int error) noexcept
 }
 
 bool is_cut_off_by_nat(const Address& peer) { return shows_nat(findings_about(peer)); }
+
+std::string_view remedy_for_send_error(int error) {
+  if (error == EPERM)
+    return "a firewall rule here forbids it: open the ports of SENNIT_PORT, or avoid UDP with SENNIT_PROVIDERS=shm,tcp";
+  if (error == ENOBUFS) return "the table of neighbours may be full: see `sennit doctor`";
+  if (error == EMFILE) return "raise `ulimit -n`, or lower SENNIT_TCP_CONNECTIONS";
+  return "check `ip route`, or name another adapter in SENNIT_INTERFACE";
+}
 
 std::string describe_obstacle(const Address& peer) {
   constexpr std::string_view kRemedies =

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "sennit/address.hpp"
 
@@ -27,6 +28,8 @@ void note_rejection(const Address& own, const Address& peer, int error) noexcept
 /// Whether our packets have kept reaching the peer through NAT, while none of its answers has come.
 bool is_cut_off_by_nat(const Address& peer);
 
+/// What to do if this machine's kernel refuses to send with this `errno`.
+std::string_view remedy_for_send_error(int error);
 /// The cause and the remedy in words, or nothing if none is known.
 std::string describe_obstacle(const Address& peer);
 

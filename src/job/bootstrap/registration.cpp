@@ -178,10 +178,12 @@ void Registration::report_ended(Status status) {
   if (status == Errc::version_mismatch)
     throw Error(status.code(), fmt::format("cannot join the job at {}: {}", root, explain(status.code())));
   if (status == Errc::peer_refused) {
-    throw Error(status.code(),
-                fmt::format("cannot join the job: the bootstrap server at {} holds another key, or disagrees "
-                            "about encryption: give every machine the same SENNIT_KEY or key file",
-                            root));
+    throw Error(
+        status.code(),
+        fmt::format(
+            "cannot join the job: the bootstrap server at {} holds another key, or disagrees "
+            "about encryption: give all ranks the same ~/.sennit/key, or set the same SENNIT_KEY on each machine",
+            root));
   }
   const bool has_answered = status == Errc::session_reset || status == Errc::peer_restarted;
   const bool stays_away =

@@ -39,11 +39,13 @@ static const sennit::test::Scenarios kTable{
       has 1 ^finished
     )sh"},
 
-    {.name = "error_names_tcp", .seconds = 12, .script = R"sh(
+    {.name = "error_names_tcp", .seconds = 95, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1; switch_drops 'meta l4proto udp'
       trial() { JOIN_SECONDS=10 logged "$@"; has + 'SENNIT_PROVIDERS=shm,tcp'; }
-      together trial "under_mpirun mpi_load rounds 1" "under_variables surviving_rank"
+      # With one key file the command sends nothing, and the ranks miss each other's packets instead of the key.
+      with_key_file() { SENNIT_KEY= HOME=$tmp OMPI_MCA_orte_tmpdir_base=$(mktemp -d) "$@"; }
+      together trial {,'with_key_file '}"under_mpirun mpi_load rounds 1" "under_variables surviving_rank"
     )sh"},
 
     {.name = "launcher_and_rank_disagree", .cases = {"udp tcp", "tcp udp"}, .script = R"sh(

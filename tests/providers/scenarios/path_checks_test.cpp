@@ -72,7 +72,7 @@ static const sennit::test::Scenarios kTable{
       control is "$(netlab stats)" '*lost_packets=[1-9]*'
     )sh"},
 
-    {.name = "local_error_is_named", .cases = {"firewall", "route"}, .seconds = 12, .script = R"sh(
+    {.name = "local_error_is_named", .cases = {"firewall", "route"}, .seconds = 25, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1
       declare -A cause=([firewall]='Operation not permitted; a firewall rule here' [route]='Network is unreachable; check `ip route`')
@@ -82,5 +82,8 @@ static const sennit::test::Scenarios kTable{
       done
       logged under_mpirun mpi_load rounds 1
       has + "this machine refuses to send there .*${cause[$1]}"
+      # With one key file the command sends nothing, and the ranks meet the error themselves.
+      SENNIT_KEY= HOME=$tmp logged under_mpirun mpi_load rounds 1
+      has + "this machine refuses to send there from .*${cause[$1]}"
     )sh"},
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/file_descriptor.hpp"
 #include "base/mpirun_key.hpp"
@@ -15,6 +16,7 @@ class KeySender {
   explicit KeySender(const Settings& settings);
 
   /// Begins to answer this announcement, if it is a request. A rank asks again if the answer is lost.
+  /// Throws `Error` once this machine has refused to send to any address of a rank for a peer timeout.
   void take(std::string_view news);
   /// Sends the answers whose connections have opened. It never waits.
   void send_ready();
@@ -25,6 +27,11 @@ class KeySender {
     Digest encrypted_key;
   };
 
+  /// Returns 0, or the `errno` with which this machine has refused it.
+  int begin_delivery(const KeyOffer::Answer& answer, const Address& to);
+
+  Duration peer_timeout_;
+  std::map<std::vector<Address>, Time> refused_since_;  ///< By the addresses of a rank.
   std::optional<KeyOffer> offer_;
   std::deque<Delivery> deliveries_;
 };

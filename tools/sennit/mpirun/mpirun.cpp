@@ -98,7 +98,13 @@ int run(std::vector<std::string> arguments) {
   const FileDescriptor errors(ends[0]);
   const pid_t child = start(std::move(command.words), FileDescriptor(ends[1]));
   forward_signals(child);
-  const bool has_ended = relay(errors, roster, keys);
+  bool has_ended = false;
+  try {
+    has_ended = relay(errors, roster, keys);
+  } catch (const Error&) {
+    stop(child);
+    throw;
+  }
   if (!has_ended) stop(child);
 
   int ending = 0;
