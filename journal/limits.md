@@ -84,6 +84,20 @@ gfortran 12.2 gives a program's own procedure a copy of a component such as `cel
 - A section of an array of `character(len=:)` arrives with the start of the whole array. We printed the descriptors of twelve whole arrays and sections, of deferred and of fixed length. Each wrong one equals a right one, so all arrays of text are refused.
   No later gfortran was tried, so the refusal holds for all of them.
 - A polymorphic scalar now moves whole, through a third specific procedure. gfortran accepts that only where the `type(*)` one can be given more `class(*)` arguments than it. That fails for a gather, which refuses derived types of two sizes instead,
-  and for a read or write with a `section`, which still sees the declared type.
+  and for a read or write with a `section`, which does likewise.
 
 `fortran_hides_what_argument_is` shows the copy, the refusal and the whole scalar.
+
+## The check of these proofs
+
+A second model, which had written none of them, checked all ten. No person has. It found each limit in one sentence of the manual, on the page of the call or option concerned. It reran only the scenarios of lent memory and of gfortran.
+
+The first four are right as they stand: each gives two runs that look the same and need different answers. That of the small send is right too. The other five hold, with these objections.
+
+| limit | objection |
+|---|---|
+| Lent memory | It is proved for freed memory. A region on the stack of `main` could be recognised and refused as it opens, but most such programs are correct. So that half is a choice. |
+| State outside `State` | Undecidability rules out an exact check, and not a cautious one, so the argument rests on the loops that a cautious one would refuse. A process's image can be moved to another machine, as CRIU does. But its sockets and its rank would have to be made anew, so that would be another product. |
+| An early address | "Nothing can find" the number, but the code at that address could be overwritten, or the plug-in preloaded. It is a limit only because the same happens without Sennit. |
+| An empty datatype | "No place exists" is too strong, since its own page describes a fix by replacing about 20 calls. It too is a limit only because the same happens without Sennit. |
+| What gfortran hides | The copy is shown without any library. The second model also saw the wrong start of a text's section through six kinds of dummy. But a polymorphic scalar with a `section` was no limit, and is now refused. |

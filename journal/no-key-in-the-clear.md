@@ -21,5 +21,11 @@ Only `SENNIT_ENCRYPT=1` avoided that. A recording of the link showed the key (`m
 A step on one machine is not refused, although `srun` may have run on another. A script that sets the key and then uses `exec` is refused, since its first environment is gone.
 Under plain `mpirun` nothing shows whether a rank's `SENNIT_KEY` came from the launcher or from the machine's own profile, so that is not refused.
 
+**What a second model found.** It had written none of this.
+
+- The search of the arguments passed any word with a blank, which it took for a shell's command. So `-x 'SENNIT_KEY=two words'`, `sh -c 'SENNIT_KEY=k ...'` and a key within `mca_base_env_list` were sent in the clear, and then used. Now only a shell's `$` or backquote after the `=` passes. A key in an app file, or in a program's own text, is still not seen.
+- Behind a firewall, ranks waited 120 s for a chosen key, where they used to name the firewall after 8.5 s. The command now ends the job with the cause if its own machine refuses to send for a peer timeout. If the network drops the key, the ranks still wait, but name the remedies after 5 s.
+- The two harmless launches above stay refused, since no safe sign tells them from the harmful ones. Each now has its remedy in the error and in the changelog.
+
 **Tests.** `mpirun_sends_chosen_key` records the link under each MPI. `mpirun_hands_chosen_key_out` connects a process outside the job, `mpirun_sends_encryption_key` covers plain `mpirun`, and
 `Launchers.NoRankEncryptsWithAKeyThatSlurmHasSentToSeveralMachines` runs a real Slurm.

@@ -401,3 +401,26 @@ Three recorded trials, among them `Trial.EveryPromiseHoldsUnderFaults`, broke P4
 
 `Survival.SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines` failed under the address sanitizer, since seed 500000008 used up its 60 s of processor time. Without the sanitizer that seed ends with no violation after 16 s, and with the same trace after 14 s on a86206d6.
 The simulator is exact, so a call that never returns does so in every build. The plain build runs the same seeds and keeps its 60 s. A build with sanitizers now has 300 s.
+
+## Tallies, keys, limits and encrypted twins
+
+A model that had written none of these changes read the differences of their tests since 9eaccee6.
+
+| tests | verdict |
+|---|---|
+| Those of tallies, which gained `digest` or `values_may_differ` | As strict. `accumulate_twice` only sets its tally back, but `AccumulatesFuzz` and the race still stop real ones part way. The fuzzers and the hostile peer post no digest. |
+| `closed_after_later_result.py` | Stricter: three ways of giving up, and the exact order. |
+| `everything_at_once.py` | Stricter on the careless tag. But the thread that drops its receives took `Overtaken` for any tag. **Put back.** |
+| `fuzz/surveys.cpp` | It must allow the third rank. No test altered that address or the hop, so `Survey.ShowsNothing…` now alters each bit of a survey that is to be forwarded. |
+| The tests of what `sennit mpirun` exports | They had lost the refusal of `-x SENNIT_KEY=...` for every text, and the code had too. **Put back,** with five more spellings. |
+| `mpirun_sends_encryption_key`, `_chosen_key`, `_default_key`, and `mpich_sends_no_encryption_key`, which is gone | Stricter: the job must now run, by default, and on three MPIs. The dropped control repeated the verdict. |
+| `RanksThatShareNoHome…`, `KeyFile.IsNeededUnderMpirun…` | They follow the new rule. The refusal with encryption is in `mpirun_sends_encryption_key`. |
+| `local_error_is_named`, `error_names_tcp` | Unchanged, and they failed, since their ranks now waited for the key. The system was fixed. Each also gained a run with a key file, which reaches the errors that they tested before. |
+| `static_mpich_goes_on`, which is gone | A static MPICH no longer starts. A static MPI that is known by `FI_SENNIT_MPI` keeps its test. |
+| The scenarios of the limits | Each was an expected failure, and its control is now a verdict. In `stack` and `libc` a read may fail, so they show only that it gives no wrong bytes. |
+| Exit handlers whose regions now come from `allocate` | As strict for what is still promised. No test had a write refused as `revoked` by an owner that lives on, which had come to bar its fences for good. `revoked_write_bars_later_fences` is new. |
+| Fortran's | As strict. The refusal of a gather had no test, and now has. A polymorphic broadcast or `checkpoint_read` still has none. |
+| Torch's stores | As strict. Three turn the new refusal off, so they still need the older checks. |
+| The simulator's | The same seeds, modes and limits. `expect_clean` also counts the runs. The wiretap is new, so what it skips was never checked. |
+| Conformance and chaos | Stricter. Each load keeps its mode, and the one over TCP now uses TCP. |
+| `survive_setup_reads_stale_shared_value` | It had come to read `state.saved` in place of its own variable, which hid a new wrong answer. Two programs that follow 9eaccee6's guide ended with other weights after a kill, and no error. |
