@@ -253,6 +253,7 @@ struct Checkpoint::State {
 
   // Any thread may call these three.
   void report_folder(const Folder& state) {
+    store.ledger().note_shared(named, state.is_shared);
     const std::scoped_lock lock(report_mutex);
     progress = {state.writes, state.durable, state.roll_epoch, state.roll_write};
   }
@@ -509,6 +510,7 @@ std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wai
 
 void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);
+  state_->store.ledger().has_begun_work = true;
   state_->start_writer(buffers, on_wait);
   if (epoch.writer) epoch.writer->release_written();
   if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();

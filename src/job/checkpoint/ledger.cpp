@@ -138,6 +138,16 @@ void Ledger::note_folder(NamedFolder folder) {
   folders_.insert(std::move(folder));
 }
 
+bool Ledger::is_shared(const std::string& named) const {
+  const std::scoped_lock lock(mutex_);
+  return shared_.contains(named);
+}
+
+void Ledger::note_shared(const std::string& named, bool is_shared) {
+  const std::scoped_lock lock(mutex_);
+  is_shared ? void(shared_.insert(named)) : void(shared_.erase(named));
+}
+
 bool Ledger::is_admitted_to(const std::string& named) const {
   const std::scoped_lock lock(mutex_);
   return admitted_.contains(named);

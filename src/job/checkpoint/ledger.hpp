@@ -86,6 +86,11 @@ class Ledger {
   /// The folder of each checkpoint that this process has ever made.
   std::set<NamedFolder> folders() const;
   void note_folder(NamedFolder folder);
+  /// Whether the program has called `save`, `should_resize` or `recover`. It has named its folders by then.
+  std::atomic<bool> has_begun_work = false;
+  /// Whether this process's latest roll in that folder has found one disk on several machines.
+  bool is_shared(const std::string& named) const;
+  void note_shared(const std::string& named, bool is_shared);
 
   /// Whether the job has restored a checkpoint from this folder, or has been allowed to begin one there.
   bool is_admitted_to(const std::string& named) const;
@@ -121,7 +126,7 @@ class Ledger {
   std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
   std::map<ParcelLabel, Parcel> parcels_;
   std::set<NamedFolder> folders_;
-  std::set<std::string> admitted_;
+  std::set<std::string> admitted_, shared_;
   std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.

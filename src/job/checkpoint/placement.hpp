@@ -32,6 +32,7 @@ class Placement {
   Placement(std::span<const Address> ranks, int copies, std::vector<int> leaving = {});
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }
+  int machines() const { return machines_; }
   int copies() const { return copies_; }
   bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
   Protection protection() const;

@@ -18,28 +18,37 @@ std::map<std::string, int> Bequests::folders() {
   return monitor_.with_disk_loans([](DiskLoans& loans) { return loans.folders().all(); });
 }
 
-// The members of a job that has only just begun get as long to make their checkpoints as its spares get to enlist.
-bool Bequests::learn_folders() {
-  const Time met_job = monitor_.with_disk_loans([](DiskLoans& loans) { return loans.met_job(); });
-  const Time named_by = deadline_after(std::min(met_job, now()), leaver_.peer_timeout / 4);
-  for (; !is_stopped_; std::this_thread::sleep_for(kOnWaitPeriod)) {
+// Nothing but the members' programs can tell a job without folders from one that has yet to name them.
+std::optional<std::string> Bequests::learn_folders() {
+  const auto know = [this](auto question) {
+    return monitor_.with_disk_loans([&](DiskLoans& loans) { return (loans.folders().*question)(); });
+  };
+  for (Time warns_at = deadline_after(now(), leaver_.peer_timeout); !is_stopped_;
+       std::this_thread::sleep_for(kOnWaitPeriod)) {
     heirs_.call();
-    if (heirs_.is_relieved()) return true;
+    if (heirs_.is_relieved()) return std::nullopt;
     if (heirs_.awaits_neighbour()) continue;
-    if (!leaver_.leavers.empty()) return true;
+    if (!leaver_.leavers.empty()) return std::nullopt;  // A member leaves in `resize` or `recover`.
     if (!heirs_.has_heard_member()) {
-      if (!heirs_.may_grow()) return false;
-    } else if (!folders().empty() || now() >= named_by) {
-      return true;
+      if (!heirs_.may_grow()) break;
+    } else if (know(&JobFolders::lacks_own_path)) {
+      return "the members have different paths for one folder, so it cannot know its own";
+    } else if (know(&JobFolders::are_named)) {
+      return std::nullopt;
     } else {
       heirs_.greet_member_again();
+      if (now() < warns_at) continue;
+      warns_at = kNever;
+      log_.write(LogLevel::warn,
+                 "this spare has had notice, and its disk may be needed until it has left: it waits for a member to "
+                 "name a checkpoint's folder, or to show by `save`, `should_resize` or `recover` that there is none");
     }
   }
-  return false;
+  return "no member of the job has told this process of the job's folders";
 }
 
 void Bequests::run() {
-  if (!learn_folders()) reason_to_keep_ = {false, "no member of the job has told this process of the job's folders"};
+  if (const std::optional<std::string> cause = learn_folders()) reason_to_keep_ = {false, *cause};
   std::set<std::string> settled;
   // A process that answers late may know of further folders.
   for (bool is_new = true; std::exchange(is_new, false) && !heirs_.is_relieved();) {

@@ -20,8 +20,8 @@ class Bequests {
 
  private:
   void run();
-  /// Greets the job until this process can know its folders. Returns false if no member has answered.
-  bool learn_folders();
+  /// Greets the job until this process can know its folders. Returns why it cannot, if so.
+  std::optional<std::string> learn_folders();
   std::map<std::string, int> folders();
   void settle_all_in(const checkpoint::Path& named, int copies);
   /// Calls `work`, and notes its failure to read this folder.

@@ -78,18 +78,21 @@ std::future<TransferResult> DiskLoans::greet(const Address& monitor, std::size_t
 
 Message DiskLoans::greeting(std::size_t most_bytes) const {
   Message message(sizeof(Greeting));
+  const bool are_named = folders_.are_named();  // First, since the program may name one meanwhile.
   const bool has_all = folders_.append_to(message, most_bytes);
-  store(message.data(), Greeting{static_cast<std::uint64_t>(notice()), leaving_since_, has_all});
+  store(message.data(), Greeting{static_cast<std::uint64_t>(notice()), leaving_since_, has_all, are_named});
   return message;
 }
 
-void DiskLoans::hear(ConstBytes greeting) {
-  if (greeting.size() >= sizeof(Greeting)) folders_.hear(JobFolders::parse(greeting.subspan(sizeof(Greeting))));
+void DiskLoans::hear(const Address& sender, ConstBytes greeting) {
+  if (greeting.size() < sizeof(Greeting)) return;
+  folders_.hear(JobFolders::parse(greeting.subspan(sizeof(Greeting))), sender.ip == membership_.self().monitor.ip);
+  if (load<Greeting>(greeting.data()).are_folders_named != 0) folders_.hear_that_they_are_named();
 }
 
 void DiskLoans::take(const TransferResult& transfer) {
   const auto close = [&](std::uint32_t serial) {
-    if (greetings_.erase(serial) != 0 && transfer.status.ok()) hear(*transfer.message);
+    if (greetings_.erase(serial) != 0 && transfer.status.ok()) hear(transfer.sender, *transfer.message);
     if (const auto question = open_.extract(serial)) question.mapped().set_value(transfer);
   };
   if (transfer.received(answer_tag(transfer.tag >> 32))) close(transfer.tag >> 32);
@@ -111,7 +114,7 @@ void DiskLoans::answer(const Address& asker, const std::shared_ptr<Message>& mes
   }
   Message reply;
   if (topic == Topic::greeting) {
-    hear(question);
+    hear(asker, question);
     reply = greeting(SIZE_MAX);
     // The greeter learns whether this process now knows all of its folders.
     if (question.size() >= sizeof(Greeting)) {
@@ -138,7 +141,6 @@ Time DiskLoans::run(Time now) {
 void DiskLoans::follow_view(Time now) {
   const membership::View* view = membership_.view().get();
   if (view == nullptr || view->members.empty()) return;
-  met_job_ = std::min(met_job_, now);
   if (first_member_ && first_member_ != view->members.front()) first_member_changed_ = now;
   first_member_ = view->members.front();
   if (membership_.standing() != membership::Membership::Standing::member || std::exchange(was_member_, true)) return;

@@ -28,9 +28,10 @@ class DiskLoans {
   enum class Topic : std::uint32_t { disk, spares, enlisting, greeting, bequest, heirs_disk };
   /// A greeting and its answer each begin with this. The sender's `JobFolders` follow.
   struct Greeting {
-    std::uint64_t notice = 0;           ///< A `Notice`.
-    Time leaving_since = kNever;        ///< When it last began to see to its disk, by its machine's clock.
-    std::uint64_t has_all_folders = 1;  ///< Whether all of the greeter's have fitted into its question.
+    std::uint64_t notice = 0;             ///< A `Notice`.
+    Time leaving_since = kNever;          ///< When it last began to see to its disk, by its machine's clock.
+    std::uint64_t has_all_folders = 1;    ///< Whether all of the greeter's have fitted into its question.
+    std::uint64_t are_folders_named = 0;  ///< As `JobFolders::are_named`.
   };
   /// The `errno` with which a process that has notice refuses the last two topics.
   static constexpr int kGoing = ESHUTDOWN;
@@ -52,8 +53,7 @@ class DiskLoans {
   /// Returns the `Greeting::leaving_since` that it gives from now on.
   Time begin_leaving() { return leaving_since_ = now(); }
   void end_leaving() { leaving_since_ = kNever; }
-  /// When this process first saw a view, and when it last saw another member become the first. Each may be `kNever`.
-  Time met_job() const { return met_job_; }
+  /// When this process last saw another member become the first, or `kNever`.
   Time first_member_changed() const { return first_member_changed_; }
 
   static constexpr std::size_t kUsualGreetingBytes = 16 << 10;
@@ -72,7 +72,7 @@ class DiskLoans {
   void listen();
   void answer(const Address& asker, const std::shared_ptr<bootstrap::Message>& message);
   bootstrap::Message greeting(std::size_t most_bytes) const;
-  void hear(ConstBytes greeting);
+  void hear(const Address& sender, ConstBytes greeting);
   void follow_view(Time now);
   Time enlist(Time now);
 
@@ -84,7 +84,7 @@ class DiskLoans {
   std::list<Owed> owed_;
   std::set<std::uint32_t> greetings_;  ///< The serials of those of `open_` that are greetings.
   JobFolders folders_;
-  Time leaving_since_ = kNever, met_job_ = kNever, first_member_changed_ = kNever;
+  Time leaving_since_ = kNever, first_member_changed_ = kNever;
   std::optional<membership::Member> first_member_;
   bool was_member_ = false;
   std::map<membership::Slot, membership::Member> enlisted_;

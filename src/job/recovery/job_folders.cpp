@@ -23,9 +23,17 @@ std::map<std::string, int> JobFolders::all() const {
   return both.heard_;
 }
 
-void JobFolders::hear(std::span<const Entry> entries) {
+bool JobFolders::are_named() const { return are_named_ || ledger_.has_begun_work || !all().empty(); }
+
+bool JobFolders::lacks_own_path() const { return paths_differ_ && !has_neighbours_path_ && own().empty(); }
+
+void JobFolders::hear(std::span<const Entry> entries, bool is_from_here) {
   for (const Entry& entry : entries) {
-    if (entry.path.starts_with('/')) heard_[entry.path] = std::max(heard_[entry.path], entry.copies);
+    if (!entry.path.starts_with('/')) continue;
+    heard_[entry.path] = std::max(heard_[entry.path], entry.copies);
+    if (entry.use.empty()) continue;
+    paths_differ_ |= path_by_use_.try_emplace(entry.use, entry.path).first->second != entry.path;
+    has_neighbours_path_ |= is_from_here;
   }
 }
 

@@ -21,7 +21,13 @@ class JobFolders {
 
   /// Each path, with the most `copies` that any checkpoint has asked for there.
   std::map<std::string, int> all() const;
-  void hear(std::span<const Entry> entries);
+  /// Whether the program is past the point at which it names them: it has named one, or has begun its work without.
+  bool are_named() const;
+  void hear_that_they_are_named() { are_named_ = true; }
+  /// Whether other machines have several paths for one checkpoint, and no process of this one has given its own.
+  bool lacks_own_path() const;
+  /// `is_from_here` is whether a process of this machine has sent them.
+  void hear(std::span<const Entry> entries, bool is_from_here = false);
   /// Appends as many as fit. Returns whether all have.
   bool append_to(bootstrap::Message& message, std::size_t most_bytes) const;
   static std::vector<Entry> parse(ConstBytes bytes);
@@ -34,6 +40,8 @@ class JobFolders {
 
   const checkpoint::Ledger& ledger_;
   std::map<std::string, int> heard_;
+  std::map<std::string, std::string> path_by_use_;  ///< The first that it has heard of.
+  bool are_named_ = false, paths_differ_ = false, has_neighbours_path_ = false;
 };
 
 }  // namespace sennit::recovery

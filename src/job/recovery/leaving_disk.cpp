@@ -7,15 +7,16 @@ namespace sennit::recovery {
 
 using membership::Membership;
 
-constexpr std::string_view kKeepDisk = "keep this machine's disk for the next job";
-
-LeavingDisk::~LeavingDisk() try {
+void LeavingDisk::check_at_end() noexcept try {
   if (is_checked_ || notice() == Notice::none || job_.launch.size == 1) return;
-  if (monitor_.with_disk_loans([](DiskLoans& loans) { return loans.folders().all().empty(); })) return;
-  Log(job_.fabric.settings())
-      .write(LogLevel::warn, "this process has had notice, and ends before it could hand its files on: {}", kKeepDisk);
+  const auto [folders, are_named] = monitor_.with_disk_loans(
+      [](DiskLoans& loans) { return std::pair(loans.folders().all(), loans.folders().are_named()); });
+  const bool knows_all = are_named || monitor_.ask(&Membership::finished);
+  const auto is_shared = [this](const auto& each) { return job_.ledger->is_shared(each.first); };
+  if (knows_all && std::ranges::all_of(folders, is_shared)) return;
+  keep({false, "its job has ended before it could hand its files on"});
 } catch (const std::exception&) {
-  return;  // It had no memory for the line.
+  run_again_after_exit();  // It had no memory for the line.
 }
 
 bool LeavingDisk::hand_on(Occasion occasion, const membership::SlotSet& leavers, Duration longest) {
@@ -42,9 +43,14 @@ void LeavingDisk::check(Occasion occasion) {
   std::optional<ReasonToKeep> reason_to_keep = ReasonToKeep{false, "it has not learned which folders the job has"};
   if (found != bequests_.end() && found->second.await(Duration::zero()))
     reason_to_keep = found->second.reason_to_keep();
-  if (!reason_to_keep) return;
-  const std::string text = fmt::format("this process leaves on notice, but {}; {}", reason_to_keep->cause, kKeepDisk);
-  if (reason_to_keep->has_heirs) throw Error(Errc::system, text);
+  if (reason_to_keep) keep(*reason_to_keep);
+}
+
+void LeavingDisk::keep(const ReasonToKeep& reason) {
+  is_checked_ = true;
+  const std::string text =
+      fmt::format("this process leaves on notice, but {}; keep this machine's disk for the next job", reason.cause);
+  if (reason.has_heirs) throw Error(Errc::system, text);
   Log(job_.fabric.settings()).write(LogLevel::warn, "{}", text);
   run_again_after_exit();
 }

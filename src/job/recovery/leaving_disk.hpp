@@ -13,8 +13,6 @@ class LeavingDisk {
 
   LeavingDisk(bootstrap::JobState& job, Monitor& monitor) : job_(job), monitor_(monitor) {}
   LeavingDisk(const LeavingDisk&) = delete;
-  /// Warns if this process has had notice, and the job has ended before it could leave.
-  ~LeavingDisk();
 
   /// Settles every checkpoint in the job's folders on this disk, unless another process here will. The `leavers` are
   /// the members that leave with this one, and itself. Returns whether the verdict is in in time.
@@ -24,8 +22,13 @@ class LeavingDisk {
   /// Call as the process leaves. If the disk must be kept, this says so: by an error if machines stay, and otherwise in
   /// the log and by the status of an unfinished job.
   void check(Occasion occasion);
+  /// Call as the process's part in the job ends in any other way. If it has had notice, the disk must then be kept,
+  /// unless the job has no folders but shared ones.
+  void check_at_end() noexcept;
 
  private:
+  void keep(const ReasonToKeep& reason);
+
   bootstrap::JobState& job_;
   Monitor& monitor_;
   bool is_checked_ = false;

@@ -116,6 +116,7 @@ Survival::Survival(JobState& job)
 
 // The others refuse a process that has not finished with them, so there is nothing to linger for.
 Survival::~Survival() {
+  if (joined_) disk_.check_at_end();
   all_entered_.detach();
   if (teams_ && !has_finished()) teams_->close(Errc::closed);
 }
@@ -234,6 +235,7 @@ void Survival::throw_unless_needed() {
   if (!ending && refusal) ending = refusal->ending;
   if (ending && is_restart_) job_.record.note_end();
   if (ending && is_spare) {
+    disk_.check_at_end();
     if (const std::optional<Error> loss = note_job_end(job_.record, *ending)) throw Error(*loss);
     throw NotNeeded();
   }
@@ -339,6 +341,7 @@ void Survival::give_up_dead_job() {
 // The members' own launchers tell how the job has ended.
 void Survival::leave_untold() {
   Log(job_.fabric.settings()).write(LogLevel::warn, "the job has ended without a word to the spare rank {}", job_.rank);
+  disk_.check_at_end();
   throw NotNeeded();
 }
 
@@ -475,6 +478,7 @@ std::uint32_t Survival::wanted_size(std::optional<int> size) const {
 }
 
 bool Survival::should_resize(std::optional<int> size, const OnWait& on_wait) {
+  job_.ledger->has_begun_work = true;
   const bool has_room = job_.size < wanted_size(size);
   const auto has_spares = [](const Membership& membership) { return membership.spares() != 0; };
   std::array<std::uint8_t, 2> reasons{notice() != Notice::none, has_room && monitor_.wait_until(has_spares, now())};
@@ -548,6 +552,7 @@ void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
 Recovery Survival::recover(const RecoveryOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
   if (has_left_) throw Error(Errc::closed, "this rank has left the job on notice: see `Recovery::has_left`");
+  job_.ledger->has_begun_work = true;
   if (!called_) {
     called_ = now();
     notice_timer_.emplace(job_.fabric.settings().peer_timeout);
@@ -587,7 +592,10 @@ void Survival::conclude_leaving() {
   disk_.check(epoch_);
 }
 
-std::optional<Error> Survival::note_end() { return note_job_end(job_.record, monitor_.ask(&Membership::view)->ending); }
+std::optional<Error> Survival::note_end() {
+  if (!has_left_) disk_.check_at_end();
+  return note_job_end(job_.record, monitor_.ask(&Membership::view)->ending);
+}
 
 // One line for the job, and at `info` one for each rank.
 void Survival::log_recovery() {

@@ -90,7 +90,10 @@ int Supervisor::wait(const std::function<void()>& on_exit, const OnEnd& on_end) 
     }
   }
   if (status_ != 0 || !must_run_again_) return status_;
-  say(fmt::format("the job is saved but unfinished: run it again (status {})", kExitRunAgain));
+  say(fmt::format("{} (status {})",
+                  has_job_finished_ ? "the job has finished, but this machine's disk must be kept"
+                                    : "the job is saved but unfinished: run it again",
+                  kExitRunAgain));
   return kExitRunAgain;
 }
 
@@ -158,6 +161,7 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
 // A program may also choose that status itself, while its job runs. The others may then wait for it in vain.
 void Supervisor::note_unfinished(const Running& ended) {
   must_run_again_ = true;
+  has_job_finished_ |= ended.record().has_ended() && !ended.record().is_suspended();
   if (ended.record().has_ended()) return;
   saw_failure_ = true;
   begin_grace();

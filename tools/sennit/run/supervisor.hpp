@@ -93,7 +93,8 @@ class Supervisor {
   bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
   bool is_elastic_ = false;  ///< Whether a failed rank's job had spares or teams, and so can do without any one rank.
   bool must_run_again_ = false;
-  int status_ = 0;  ///< That of the first failure.
+  bool has_job_finished_ = false;  ///< Whether a rank has given that status only for the sake of its disk.
+  int status_ = 0;                 ///< That of the first failure.
 };
 
 }  // namespace sennit::tool

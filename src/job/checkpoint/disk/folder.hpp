@@ -37,6 +37,7 @@ struct Folder {
   std::uint64_t writes = 0;     ///< The job's `WriteId::history`, plus the writes that it has begun.
   std::uint64_t durable = 0;    ///< The latest version that this job has made durable, or 0.
   std::vector<Path> own_files;  ///< The files that this rank wrote of that version.
+  bool is_shared = false;       ///< Whether the latest roll has found one disk on several machines.
   bool is_path_synced = false;  ///< Whether this rank has synced the folders above `path`.
 };
 

@@ -124,6 +124,7 @@ void RollCall::spread_signs() {
 void RollCall::make_tokens() {
   const std::uint64_t disks = std::ranges::count(keepers_, 1);
   token_ = std::ranges::count(std::span(keepers_).first(site_.seat.rank), 1);
+  site_.folder.is_shared = disks == 1 && site_.seat.placement.machines() > 1 && site_.seat.placement.leaving().empty();
   // With more than `copies`, the job may lose that many machines and still call its next roll.
   const std::uint64_t quorum = std::max<std::uint64_t>(disks / 2, site_.seat.placement.copies()) + 1;
   set_size(roll_, disks, std::min(quorum, disks));

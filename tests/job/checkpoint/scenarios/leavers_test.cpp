@@ -165,6 +165,43 @@ static const sennit::test::Scenarios kTable{
       control within 60 eval 'grep -qs sennit-monitor /proc/$(pid_of 1)/task/*/comm'
       kill -USR1 $(pid_of 1); wait $!; is $? 75; has 1 'keep this machine.s disk'
     )sh"},
+    // The spare's disk has the only files, and it gets notice while the member is still loading its data.
+    {.name = "spare_leaves_before_folder_is_named", .seconds = 15, .script = kHeirs + R"sh(
+      on_machines 2 '' 9 flush; export SENNIT_MAY_START_FRESH=0
+      touch loading; begin 02 '--start-with 1' 0; control await 60 2 ^pid; control within 60 is_joining 1
+      (await 30 1 'its disk may be needed'; rm loading) &
+      take_away 1; has 1 'its disk may be needed'; end
+      on_machines 0 ''; has 1 '^restored 9'
+      folder= begin 02 '--start-with 1' 0; control await 60 1 ^ready; control within 60 is_joining 1
+      notify 1; end
+    )sh"},
+    // Each rank has a path of its own, and the spare's program has not come to name that.
+    {.name = "spare_leaves_with_files_under_own_path", .seconds = 15, .script = kHeirs + R"sh(
+      folder=$tmp/own/m@
+      begin 012 '' 0 9; control await 60 3 ^ready; await_parts 2 2 2; end; rm started.*
+      SENNIT_PEER_TIMEOUT=30s begin 012 '--start-with 2' 0; control await 60 2 '^ready with 9'
+      control within 60 is_joining 2
+      leave 2; is $? 75; has 1 'different paths.*keep this machine.s disk'; end
+    )sh"},
+    // The second rank gets notice in the job's last step.
+    {.name = "job_finishes_before_leaver", .seconds = 10, .script = kOwnDisks + R"sh(
+      trial() {
+        local node launchers=()
+        for node in 0 1; do
+          netlab on $node timeout 60 $sennit run --name job-$2-${#1} -n 2 --nodes 2 --node-rank $node --root h0:7000 -- $python -c "if True:
+            import sennit
+            with sennit.join(survive=True) as job:
+                checkpoint = sennit.Checkpoint(job, folder='$1')
+                checkpoint.save(step=1)
+                if '$1': checkpoint.flush()
+                if job.rank == 1: job.give_notice()" &
+          launchers+=($!)
+        done >$log 2>&1
+        must wait ${launchers[0]}; wait ${launchers[1]}; is $? $2
+      }
+      trial '' 0; trial shared 0
+      trial own/a 75; has 1 'keep this machine.s disk'; has 0 unfinished
+    )sh"},
     // Host 0 ends up with the work of all teams, of which some has passed through another heir.
     {.name = "team_on_notice_takes_its_disk", .seconds = 20, .script = kNotice + R"sh(
       SHRINK=1 begin 0123 '' 2 7; control await 60 4 ^ready

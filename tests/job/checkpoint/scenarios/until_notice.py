@@ -1,6 +1,7 @@
 """until_notice.py FOLDER TEAM_SIZE [STEP]: restores, saves that step, and waits for notice.
 
 While it waits, it saves and flushes once more if the file `again` appears.
+It makes its checkpoint only once there is no file `loading`. An @ in FOLDER stands for the process's first rank.
 """
 
 import os
@@ -16,7 +17,9 @@ slot = os.environ["SENNIT_JOB_RANK"]
 os.write(1, f"pid {slot} {os.getpid()}\n".encode())
 start_together()
 job = sennit.join(survive=True, team_size=int(team_size))
-checkpoint = sennit.Checkpoint(job, folder=folder, disk_every=int(os.environ.get("DISK_EVERY", 1)))
+while os.path.exists("loading"):
+    time.sleep(0.05)
+checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", slot), disk_every=int(os.environ.get("DISK_EVERY", 1)))
 has_saved_again = False
 while True:
     restored = checkpoint.restore()
