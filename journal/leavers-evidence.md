@@ -37,12 +37,22 @@ One case needs more. If the stayers have each part once but none could take a fu
 - At first every leaving process greeted every other, so a job that left as a whole would have opened a session between each pair of ranks. A process now asks its own machine's first, one at a time, and most are relieved by that.
 - The first scenario of chained leavers demanded that nobody is ever told to keep a disk. But if all members leave, the job may end before a spare has finished, and that spare is rightly told so.
 
+## Three successes without evidence that a review found
+
+Each has a scenario, in which the first version of the rule exited with 0.
+
+| scenario | what was wrong | options | choice |
+|---|---|---|---|
+| `spare_leaves_before_folder_is_named` | A spare waited only through the job's first quarter of a peer timeout, and then took a job that was still loading its data for one without folders. | A longer time; status 75 after a peer timeout; a list of folders on each machine; or waiting for the members. | It waits until a member has named a folder or begun its work. Any time is a guess, and 75 would fail jobs that have no folder. A list would lack what earlier releases or other containers wrote, and have other jobs' folders. In a job that never saves, asks for notice or recovers, such a spare now stays to the end. |
+| `spare_leaves_with_files_under_own_path` | A spare's program has not run, so it looked only under the members' paths. | Rehearse a restore for every spare; or doubt only where paths are seen to differ. | The second, with status 75. The first would read the whole checkpoint for each spare that has no file. |
+| `job_finishes_before_leaver` | The process only logged that its disk must be kept. | Settle within `finish`; or status 75. | 75, unless its last roll found one disk on several machines. A write may still be under way in `finish`, so a rehearsal there would prove too little. |
+
 ## Costs and limits
 
 - Each heir reads its files of the latest version once for each leaving machine. An ordinary `resize` used to read nothing after its flush. That has been tried with parts of 2.5 MB on four machines, and not at scale.
 - A leaver asks every machine of the job about every checkpoint on its disk, with a thread for each.
-- A folder is the job's once a member has made a checkpoint with it. A spare that leaves earlier cannot know of it, apart from the first quarter of a peer timeout, for which it waits. Its tokens go with it, so a later job that lacks too many is refused.
-- A spare knows a folder only by the members' paths.
+- A folder that is first named after a machine has left cannot have been settled. Its tokens have gone with that disk, so a job that lacks too many is refused.
+- If all members have one path for a folder, a spare takes that for its own. Files under another path leave with it, and the job could not have read them either.
 - A spare with notice that reaches no member has no evidence, so it ends as an unfinished job does, even if the job has no folder.
 - A power cut, or the heir's own notice, in the moment in which the tokens move loses them. The leaver then does not succeed, and a later job may need the word on missing disks.
-- A process whose job ends before it can leave only logs that its disk must be kept.
+- A process with notice whose job finishes first exits with 75 even if the other disks would have sufficed, and on one machine even if the folder is on a file server.
