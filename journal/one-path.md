@@ -22,6 +22,8 @@ The figures for the third are from an independent study of 9eaccee6, made by a m
 - The study expected about 450 of 4,300 lines to go, with adoption, `Sharing` and the first draws. Those three stay. Stored commits name objects by adoption's paths, a parameter that a round makes may still be in both inventories, and an added rank's generators are in no first state. The refusals, `state.saved` and the conversion cost nearly as many lines as went, so the count fell only from 4,297 to 4,287.
 - Pointing from a replaced optimizer to `load_state_dict` seemed enough. But that call makes new groups too, so a variable that followed the new group was detached as before. Commits now refuse a variable from before the loop that has followed a replaced part.
 - A copy that the set-up makes has the same fault as a round's: nobody registers its hooks, so their variables were not committed. The loop now looks at the hooks of all that the set-up has made.
+- `state.first.stream` seemed safe for any object that the loop restores in place. But `zip` asks for the iterator at once, and an `__iter__` that reads the position then began again at the first sample after a failure, with no error. One of 16 fresh programs by another model showed it.
+  The set-up's iterators of such objects are now watched, and one that is alive as the loop begins is refused (`survive_restarts_eager_stream`). Putting the call off until the first round would move its draws into a round that only a resumed run repeats.
 
 **What is left.** A read through the program's own name for a part of the state, such as a global dictionary, cannot be watched. Before the loop it gave the commit's value, and now gives the first, with no error. Refusing every such name would end `log = []; State(log=log)`, and finding the read in the source [has failed before](checking-survive.md). A set-up that draws only `if state.saved.step == 0` still shifts its later draws. Both are [variables outside `State`](bugs/survive_misses_state_outside.md).
 

@@ -6,6 +6,7 @@ state, `call` runs the set-up, `begin_loop` loads the last commit, and the round
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import types
 import warnings
@@ -19,7 +20,7 @@ from .. import _values
 from ..checkpoint import Checkpoint, Restored
 from ..errors import Error, PeerFailed
 from . import _formats
-from ._detached import LentTensors, NamedParts
+from ._detached import LentTensors, NamedParts, OpenedIterators
 from ._functions import Functions
 from ._hooks import Hooks
 from ._inventory import Absent, Inventory, copy_of
@@ -61,6 +62,7 @@ class Commits(Keeper):
         self._inventories = {"state": self._state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._end_setup: Callable[[], object] = tuple
+        self._opened = OpenedIterators()
         self._first: Mapping[str, Any] = {}  # The first state, until the last commit is loaded.
         self._resumed: Restored | None = None  # That commit, if a loop has made it, until this call's loop begins.
         self._resumed_position: Any = None  # Its position.
@@ -108,7 +110,8 @@ class Commits(Keeper):
     def call(self, train: Callable[[State], T], state: State) -> T:
         """A call that has made no loop has not seen the commit, and so is made again with that."""
         with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._lost_state.restores):
-            with setting_up(state, self, self._copy_of_saved) as self._end_setup:
+            with setting_up(state, self, self._copy_of_saved) as self._end_setup, contextlib.closing(self._opened):
+                self._opened.watch(self._state)
                 result = train(state)
                 if self._resumed:
                     self._state.adopt()
@@ -135,6 +138,7 @@ class Commits(Keeper):
             if not is_told:
                 require_trained(made_by_train)
             made = self._inventories["made"] = Inventory(made_by_train, self._state.allow_pickle)
+            self._opened.watch(made)
             if self._resumed:
                 _formats.reader(made, self._resumed)
                 if not self._first:  # This is the second call of a `train` without a loop.
@@ -196,6 +200,7 @@ class Commits(Keeper):
     def _go_on(self) -> None:
         """A first call loads what its set-up has left, so whatever a load would break shows without a failure."""
         require_first_in_zip(self._objects)
+        self._opened.require_none()
         self._wrappers.begin_loop()
         for inventory in self._inventories.values():
             inventory.adopt()

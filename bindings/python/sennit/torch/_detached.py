@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import gc
+import inspect
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -14,11 +16,14 @@ from . import _kinds as kinds
 from ._inventory import Inventory
 from ._outsiders import reached_from
 from ._place import frames_of_program
+from ._wrappers import replaced
 
 _REPLACED = """the program keeps a tensor or an array of `{}`, whose `load_state_dict` has replaced that, as it would \
 after a failure. Let it `copy_` into its own, or keep a copy, or ask the object for it in each round"""
 _MOVED = """the variable `{0}` cannot be committed: a round has moved it to a new `{1}`, but after a failure it \
 would name the old one. Change that in place, or ask the state in each round and `del {0}` before the loop"""
+_OPENED = """`train` has got an iterator from `{}` before the loop has restored that, so after a failure it would \
+begin at the first position. Iterate over `itertools.chain` of the object, or make its `__iter__` a generator"""
 
 
 class LentTensors:
@@ -42,6 +47,44 @@ class LentTensors:
             gc.collect()
         for path in (path for path, weak in left if weak() is not None):
             raise TypeError(_REPLACED.format(path))
+
+
+class OpenedIterators(contextlib.ExitStack):
+    """Those that the set-up gets from objects with their own `load_state_dict`. A generator function reads nothing
+    until the first round, but any other `__iter__` may read the position at once. It watches until it is closed."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._paths: dict[int, str] = {}
+        self._classes: set[type] = set()
+        self._opened: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+
+    def watch(self, inventory: Inventory) -> None:
+        for path, holder in inventory.by_path().items():
+            owners = (cls for cls in type(holder).__mro__ if "__iter__" in vars(cls))
+            if kinds.kind_of(holder) is kinds.HOLDER and (cls := next(owners, None)):
+                self._paths[id(holder)] = path
+                if cls not in self._classes:
+                    self._watch_class(cls)
+
+    def require_none(self) -> None:
+        self.close()
+        if self._opened:
+            gc.collect()
+        for path in (path for each, path in self._opened.items() if each.gi_frame is not None):
+            raise TypeError(_OPENED.format(path))
+
+    def _watch_class(self, cls: type) -> None:
+        def note(holder: Any) -> Iterator[Any]:
+            iterator: Iterator[Any] = iterate(holder)
+            if iterator is not holder and id(holder) in self._paths:
+                iterator = (each for each in iterator)  # Not every iterator can have a weak reference.
+                self._opened[iterator] = self._paths[id(holder)]
+            return iterator
+
+        self._classes.add(cls)
+        if inspect.isfunction(iterate := vars(cls)["__iter__"]) and not inspect.isgeneratorfunction(iterate):
+            self.enter_context(replaced(cls, "__iter__", note))
 
 
 class NamedParts:

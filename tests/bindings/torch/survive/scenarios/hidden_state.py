@@ -1274,6 +1274,33 @@ class Zipped(Trials):
             self.expect_refused("Put the loop first", functools.partial(train, pairs), prepare)
 
 
+class Opened(Trials):
+    def test_an_iterator_that_has_read_its_position_before_the_loop_is_refused(self) -> None:
+        class Eager(Stream):
+            def __iter__(self) -> Any:
+                return map(self.take, itertools.count(self.place + 1))
+
+            def take(self, place: int) -> int:
+                self.place = place
+                return place
+
+        def train(wrap: Code, is_restored: bool, state: State) -> None:
+            state.first.restore(**{"stream": (stream := Eager())} if is_restored else {})
+            stream = stream if is_restored else state.first.stream
+            next(iter(stream))  # A look at the first sample is harmless.
+            for _, place in zip(state.steps(STEPS), wrap(stream)):
+                step(state, noise() / place)
+
+        def prepare(state: State) -> None:
+            state.stream = Eager()
+
+        own = vars(Eager)["__iter__"]
+        for is_restored, first in (False, prepare), (True, id):
+            self.expect_refused("`itertools.chain`", functools.partial(train, iter, is_restored), first)
+            self.expect_exact(functools.partial(train, itertools.chain, is_restored), first)
+        self.assertIs(vars(Eager)["__iter__"], own)
+
+
 class ZippedThroughGenerators(Trials):
     def test_the_loop_must_come_first(self) -> None:
         def train(state: State) -> None:
