@@ -94,9 +94,9 @@ SENNIT_PROGRAM(forged_colour) {
 namespace forged_save {
 void lie(Job& job, const std::string& what) {
   Group group = job.world().split(0, 0);
-  // The maximum of each word over all ranks. Word 9 is the largest copy's size.
-  std::vector<std::uint64_t> opening(17);
-  if (what == "largest") opening[9] = ~std::uint64_t{0};
+  // The maximum of each word over all ranks. Word 13 is the largest copy's size.
+  std::vector<std::uint64_t> opening(21);
+  if (what == "largest") opening[13] = ~std::uint64_t{0};
   group.all_reduce(opening, opening, ReduceOp::max);
 
   std::uint64_t own = what == "own" ? ~std::uint64_t{0} / 9 * 8 + 64 : 64,

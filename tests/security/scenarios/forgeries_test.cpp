@@ -20,6 +20,7 @@ static const sennit::test::Scenarios kTable{
      .cases = {"honest saved", "own refused*", "largest refused*"},
      .script = R"sh(
       logged job 40 -n 2 --grace 0 -- forged_save $1
+      has 0 "all_reduce of [0-9]* bytes"  # The opening must pass, or the lie is never told.
       is "$(grep -Em 1 '^(saved|refused|runaway)' $log)" "$2"
     )sh"},
 
