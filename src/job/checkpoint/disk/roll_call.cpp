@@ -69,11 +69,11 @@ void RollCall::count(void (RollCall::*next)()) {
 bool RollCall::refuse_if_taken() {
   const Folder& folder = site_.folder;
   if (vote_.latest_job <= folder.job && vote_.unmet_version == 0) return false;
-  refusal_.emplace(
-      Errc::invalid_argument,
-      fmt::format("no version of the checkpoint can become durable: {} job has taken {} over; give each job a folder "
-                  "of its own",
-                  vote_.latest_job > folder.job ? "a later" : "another", folder.path.string()));
+  const std::string cause =
+      vote_.latest_job > folder.job
+          ? fmt::format("a later job has taken {} over; give each job a folder of its own", folder.path.string())
+          : overlooked_in_words(vote_.unmet_version);
+  refusal_.emplace(Errc::invalid_argument, "no version of the checkpoint can become durable: " + cause);
   return true;
 }
 

@@ -84,6 +84,14 @@ std::string DiskSteps::failure_to(std::string_view what, std::uint64_t failure) 
   return fmt::format("{} cannot {} {}: {}", who, what, site_.folder.path.string(), cause_of(code_of(failure)));
 }
 
+std::string DiskSteps::overlooked_in_words(std::uint64_t version) const {
+  return fmt::format(
+      "a disk that this job did not see at its start holds version {} in {}, and the job went on from version {}; find "
+      "both with `sennit checkpoint list`, and remove the one that you do not want, or if another job is saving there, "
+      "give each job a folder of its own",
+      version, site_.folder.path.string(), site_.folder.base_version);
+}
+
 void DiskSteps::make_folders(const Path& path) const {
   if (checkpoint::make_folders(site_.files, path)) site_.folder.is_path_synced = false;
 }

@@ -95,6 +95,8 @@ class DiskSteps {
   /// The failure in words: "rank 3 cannot <what> <the folder>: <cause>".
   std::string failure_to(std::string_view what) const { return failure_to(what, failure_); }
   std::string failure_to(std::string_view what, std::uint64_t failure) const;
+  /// Why the job must not write beside this version, from which it has not gone on, and the remedy.
+  std::string overlooked_in_words(std::uint64_t version) const;
   /// Makes a folder, and those above it.
   void make_folders(const Path& path) const;
   void sync_folders_above() const;

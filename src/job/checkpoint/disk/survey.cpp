@@ -83,6 +83,8 @@ void Survey::list() {
 void Survey::read_record() {
   std::optional<Ancestry> record;
   bool is_damaged = false;
+  const auto lost_lenders = [this] { return std::ranges::count_if(borrowed(), &BorrowedDisk::is_lost); };
+  const auto lost_before = lost_lenders();
   const auto read = [&](ReadableFiles& files, std::size_t disk) {
     if (!record && listed_.contains(disk))
       attempt([&] { record = Ancestry::read(files, site_.folder.path, latest_, &is_damaged); });
@@ -93,8 +95,16 @@ void Survey::read_record() {
     for_each_borrowed(read);
   }
   ancestry_ = record.value_or(Ancestry());
-  record_vote_ = {record.has_value(), is_damaged, std::exchange(failure_, 0), bid_for(ancestry_, record.has_value())};
+  record_vote_ = {record.has_value(), is_damaged, std::exchange(failure_, 0), lost_lenders() != lost_before,
+                  bid_for(ancestry_, record.has_value())};
   after_largest(record_vote_, [this] {
+    if (!has_record() && record_vote_.has_lost_lender != 0) {  // It begins again, as if that had gone a moment earlier.
+      first_vote_ = {};
+      record_vote_ = {};
+      listing_ = {};
+      listed_.clear();
+      return list();
+    }
     if (!has_record()) ancestry_ = Ancestry::unrecorded(latest_, record_vote_.is_damaged != 0);
     after_sharing(ancestry_, record_vote_.bid, [this] { judge(); });
   });

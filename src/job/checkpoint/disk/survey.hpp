@@ -55,7 +55,7 @@ class Survey final : public DiskSteps {
     std::uint64_t other_teams = 0, has_sign = 0, has_bare_sign = 0;
   } first_vote_;
   struct {
-    std::uint64_t has_record = 0, is_damaged = 0, failure = 0;
+    std::uint64_t has_record = 0, is_damaged = 0, failure = 0, has_lost_lender = 0;
     Bid bid;
   } record_vote_;
   struct {

@@ -29,12 +29,7 @@ void Write::refuse() {
     refusal_.emplace(Errc::invalid_argument,
                      fmt::format("{}: a later job has taken {} over; give each job a folder of its own", lead, folder));
   } else if (vote_.overlooked != 0) {
-    refusal_.emplace(
-        Errc::invalid_argument,
-        fmt::format(
-            "{}: a disk that this job did not see at its start holds version {} in {}, and the job went "
-            "on from version {}; find both with `sennit checkpoint list`, and remove the one that you do not want",
-            lead, vote_.overlooked, folder, site_.folder.base_version));
+    refusal_.emplace(Errc::invalid_argument, fmt::format("{}: {}", lead, overlooked_in_words(vote_.overlooked)));
   } else if (failure_ != 0) {
     refusal_.emplace(Errc::system, fmt::format("{}: {}", lead, failure_to("write it to")));
   } else {

@@ -56,6 +56,17 @@ static const sennit::test::Scenarios kTable{
       has + 'did not see at its start holds version 3'
       must test -s m1/checkpoint/version-3.*/part-0
     )sh"},
+    // As above, but the first roll waits until the job has grown.
+    {.name = "first_roll_blames_another_job", .script = R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' stdlib string unistd sys/syscall) -o slow.so -x c - <<<'
+        int renameat(int from_folder, const char* from, int to_folder, const char* to) {
+          if (strstr(to, "token-") && strstr(to, ".epoch-0.")) while (system("grep -qs \"^restored 1\" " LOG)) usleep(50000);
+          return syscall(SYS_renameat2, from_folder, from, to_folder, to, 0);
+        }' -DLOG="\"$log\""
+      control job 40 -n 1 -- $python $here/on_disks.py m@ 1 7 8 9
+      logged job 40 -n 2 --start-with 1 --begin -- env LD_PRELOAD=$tmp/slow.so $python $here/on_disks.py m@ 01 grow 2 flush
+      has + 'can become durable.*did not see at its start holds version 3'
+    )sh"},
     {.name = "interrupted_commit_fails_later_writes", .script = kLacksDisks + R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 7 flush; cp -r m0 old
       control job 40 -n 2 -- $python $here/on_disks.py m@ 01 8 flush
@@ -250,6 +261,18 @@ static const sennit::test::Scenarios kTable{
       on_machines 1 '' 9 flush; touch $(echo disk1/a/*/version-*-1)/doomed
       LD_PRELOAD=$tmp/die.so on_machines 021 --keep-going teams; has 0 'in team 0|DataLost: version'; has 1 'machines that it lacks'
       on_machines 021 '' teams; has 1 'restored 9 in team 0'
+    )sh"},
+    // Host 1 has the only record of team 0's ancestors, and dies between opening and reading it.
+    {.name = "lost_lender_passes_for_bad_disk", .seconds = 15, .script = kOwnDisks + R"sh(
+      control cc -shared -fPIC $(printf -- '-include %s.h ' signal string unistd sys/syscall) -o die.so -x c - <<<'
+        int openat(int folder, const char* name, int flags, int mode) {
+          static int opened;
+          if (strstr(name, "ancestors") && !faccessat(folder, "doomed", F_OK, 0) && ++opened == 2) raise(SIGKILL);
+          return syscall(SYS_openat, folder, name, flags, mode);
+        }'
+      on_machines 1 '' 9 flush; touch $(echo disk1/a/*/version-*-1)/doomed; unset SENNIT_MAY_START_FRESH
+      LD_PRELOAD=$tmp/die.so on_machines 01 '--start-with 1'; control has 1 'signal 9'
+      has 0 '^restored|No such device'; has 1 'check the path and the machines'
     )sh"},
     // The first two machines have dropped out in turn, so neither was told of the last version.
     {.name = "absent_spares_give_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
