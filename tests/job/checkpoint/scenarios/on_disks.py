@@ -80,6 +80,13 @@ for word in words:
             time.sleep(0.05)
     elif word == "lose_team":
         os.mkdir("team-2-has-begun")
+    elif word == "outlive_first_team" and job.team == 0:
+        checkpoint.save(step=8)
+        checkpoint.flush()
+        os.kill(os.getpid(), signal.SIGKILL)
+    elif word == "outlive_first_team":
+        while any(team.number == 0 and team.peers for team in job.teams()):
+            time.sleep(0.05)
     elif word == "shrink":
         lose_last_rank()
         restore()

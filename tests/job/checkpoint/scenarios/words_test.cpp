@@ -1,4 +1,5 @@
 // What a job may do only if its user says so: begin a history, or go on with too few disks.
+#include "own_disks.hpp"
 #include "scenario/scenario.hpp"
 
 /// `run DISKS STEP...` runs words.py, with a rank on each of those disks, and no word but that for a smaller job.
@@ -34,6 +35,41 @@ static const sennit::test::Scenarios kWordsTable{
       rm -r a/team-2 a/team-2.format-1
       logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000 teams
       has 0 'in team 2'; has 1 'though one was saved there'
+    )sh"},
+    // The second team saves for the first time once the first has lost its machine, which the next job has again.
+    {.name = "untold_team_passes_for_new", .open = "The second team begins afresh", .script = kOwnDisks + R"sh(
+      trial() {
+        rm -rf disk?/a
+        SENNIT_MAY_START_FRESH=1 on_machines 01 --keep-going teams $1 9 flush; unset SENNIT_MAY_START_FRESH
+        control $sennit checkpoint verify disk1/a/team-1
+        on_machines 02 --keep-going teams; has 0 'restored nothing'
+      }
+      control trial
+      trial outlive_first_team
+    )sh"},
+    // The checkpoint `b` is first saved once the job has lost most of the disks that count for `a`.
+    {.name = "untold_name_passes_for_new", .open = "The checkpoint begins afresh", .script = kWordless + R"sh(
+      trial() {
+        rm -rf m?
+        run 0012 a:may_start_fresh a:save a:flush $1 b:save b:flush; control has + 'b:flush gave 1'
+        run 12 a:restore b:restore; has 2 'a:restore gave 1'; has 0 'b:restore gave 0'
+      }
+      control trial
+      trial crash:12
+    )sh"},
+    {.name = "ordinary_jobs_need_no_word", .seconds = 10, .script = kWordless + R"sh(
+      unset SENNIT_MAY_GROW SENNIT_MAY_SHRINK
+      # Every rank fails once before it has saved anything.
+      for size in 1 2; do
+        SENNIT_MAY_START_FRESH=' Yes' logged must job 60 -n $size --restart 1 -- bash -c '
+          ((SENNIT_JOB_RESTARTS)) || exit 1; exec $python $here/words.py '$size$size' a:restore a:save a:flush'
+        has $size 'flush gave 1'
+      done
+      run 22 a:restore a:save a:flush crash:2; run 22 a:restore; has 2 'gave 2'
+      for word in 0 no FALSE; do SENNIT_MAY_START_FRESH=$word run 3 a:restore; has 1 'failed.*START_FRESH=1'; done
+      SENNIT_MAY_START_FRESH=maybe run 3 a:restore; has 0 gave; has + SENNIT_MAY_START_FRESH
+      cp -r m2 m4; control mount --bind -o ro m4 m4
+      run 44 a:restore a:flush; has 4 'gave 2'; must $sennit checkpoint verify m4
     )sh"},
     {.name = "majority_of_disks_needs_no_word", .script = kWordless + R"sh(
       run 012 a:may_start_fresh a:save a:flush
