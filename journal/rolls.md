@@ -57,7 +57,7 @@ It showed two wrong guesses.
 
 - A word that is given where it is not true does what it says. Two first jobs on different disks begin two histories, and a job that finds both is refused.
 - A copy of a disk counts as that disk. If most disks are put back to an earlier state, a job restores that state, as from a backup.
-- A version of formats 1 to 3 has no roll. It is restored from any disks that hold all its parts, as before, until a job of this release has saved.
+- A version of formats 1 to 3 has no roll. It is restored from any disks that hold all its parts, as before, unless one of them has seen a later roll. One of two own disks has the same files as a shared folder, so only refusing both would end that.
 - A power cut in the moment in which a leaver's tokens are on neither disk loses them. The next job may then need `may_lack_disks`.
 - A job that restores from the only disk of a roll, and loses that machine before its first save, needs `may_lack_disks` to flush. A later job on that disk would otherwise miss its work.
 - A job that only restores and flushes calls no roll, since it must not take the folder from a writer. A disk that it mends has no token.
