@@ -13,6 +13,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/file_descriptor.hpp"
+#include "sennit/address.hpp"
 
 namespace sennit {
 namespace {
@@ -81,7 +82,7 @@ std::uint64_t Secret::derive(std::string_view purpose, std::initializer_list<Con
 
 std::uint64_t unguessable_number() { return load<std::uint64_t>(Secret::generate().bytes().data()); }
 
-std::uint64_t draw_incarnation() { return std::max<std::uint64_t>(unguessable_number(), 1); }
+std::uint64_t draw_incarnation() { return std::clamp<std::uint64_t>(unguessable_number(), 1, Identity::kFirst - 1); }
 
 bool same_signature(ConstBytes a, ConstBytes b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;

@@ -21,9 +21,11 @@ TEST(Address, RefusesTextThatIsNoAddress) {
 static_assert(sizeof(Identity) == 32 && std::has_unique_object_representations_v<Identity>);
 
 TEST(Identity, SurvivesTheTripThroughText) {
-  for (const char* text : {"192.0.2.7:4000@000000000000002a", "[2001:db8::7]:1@ffffffffffffffff", "192.0.2.7:4000"})
+  for (const char* text :
+       {"192.0.2.7:4000@000000000000002a", "[2001:db8::7]:1@fffffffffffffffe", "[::1]:1@first", "192.0.2.7:4000"})
     EXPECT_EQ(Identity::parse(text).value().to_string(), text);
   EXPECT_EQ(Identity::parse(" 127.0.0.1:9@000000000000002A\r\n"), Identity(Address::ipv4(0x7f000001, 9), 42));
+  EXPECT_EQ(Identity::parse("127.0.0.1:9@ffffffffffffffff"), Identity::parse("127.0.0.1:9@first"));
 }
 
 TEST(Identity, RefusesTextThatIsDamagedOrCutShort) {
