@@ -7,6 +7,11 @@
 **Fix.** Probes, retransmissions and failures now have a table each, so probes take 2 bytes. Ten runs at once on four cores gave 124 to 126 bytes in live blocks.
 The test's own measure was once 2 bytes higher, probably since glibc counts the freed blocks in its caches. It now runs without those caches, and keeps its limit.
 
-**What remains.** With retransmissions too, a peer takes about 130 bytes, by that count. A slot's number in place of the pointer in `PeerStates` would save 4 bytes, on the data path. That was not built, and no test shows it.
+**It failed again,** at 128.2 bytes under load. Retransmissions take 4 bytes more, and a peer that had once been slow to answer kept 20 for its machine's word. With 1% and 3% of loss the test measured 132 and 130 bytes.
 
-**Test.** The test above, which needs a slow machine to show the bug.
+**Second fix.** `PeerStates` keeps a slot's number for each peer in place of a pointer, and `Liveness` frees a page of words once none of its peers has one. The list of senders that wait in an incast, at 8 bytes each, is freed when it empties. The same losses now give 126 and 125 bytes. Four runs without loss, at a load of over 100, gave 120 to 121 where they had given 124 to 126.
+The slot alone cost a send 11 instructions and a receive 4, of 790 and 525 by callgrind. So `PeerStates` also remembers the last state that it found, and they now take 780 and 515.
+
+**Not counted.** A peer whose session has failed keeps 2 bytes more.
+
+**Tests.** The test above, which needs a slow machine to show the bug, and `Watch.APeerThatWasOnceSlowKeepsNoMemoryOfThat`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <memory>
@@ -31,6 +32,15 @@ class ChunkedArray {
   T* find(Index index) const {
     const auto at = static_cast<std::size_t>(index);
     return at < end_ && chunks_[at / kChunk] ? &(*chunks_[at / kChunk])[at % kChunk] : nullptr;
+  }
+
+  /// Value-initialises the element again, and frees its chunk if all there are so. No reference to those may be held.
+  void reset(Index index) {
+    T* element = find(index);
+    if (element == nullptr) return;
+    *element = {};
+    auto& chunk = chunks_[static_cast<std::size_t>(index) / kChunk];
+    if (std::ranges::all_of(*chunk, [](const T& each) { return each == T{}; })) chunk.reset();
   }
 
   /// Calls `visit(index, element)` for every element that `find` finds. For closing and reports, not for progress.

@@ -60,7 +60,7 @@ void Liveness::watch(PeerIndex peer, Time now) {
 void Liveness::unwatch(PeerIndex peer) {
   SENNIT_ASSERT(watching(peer) && watched_ != 0);
   proofs_[peer] = kUnwatched;
-  if (Hearsay* hearsay = hearsay_.find(peer)) *hearsay = {};
+  hearsay_.reset(peer);
   unconfirmed_.erase(peer);
   opened_late_.erase(peer);
   --watched_;

@@ -159,6 +159,8 @@ class Liveness {
     std::uint32_t uncounted_ms : 31 = 0;
     /// Whether that was enough, when its machine's latest word came, to put the error off beyond the promised bound.
     std::uint32_t in_overload : 1 = 0;
+
+    bool operator==(const Hearsay&) const = default;
   };
 
   struct Evidence {

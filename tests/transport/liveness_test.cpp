@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "support/memory.hpp"
+
 namespace sennit {
 namespace {
 
@@ -375,6 +377,21 @@ TEST_F(Watch, AProcessThatIsBehindWithItsChecksStillGivesUpInTime) {
   for (std::uint32_t peer = 1; peer < 32'000; ++peer) liveness.watch(PeerIndex{peer}, now);
   while (!given_up && now < start + 10s) run_once_after(2ms);
   EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, APeerThatWasOnceSlowKeepsNoMemoryOfThat) {
+  constexpr std::uint32_t kPeers = 4096;
+  const auto watch_all_for = [&](Duration span) {
+    needed = true;
+    for (std::uint32_t peer = 0; peer < kPeers; ++peer) liveness.watch(PeerIndex{peer}, now);
+    run_for(span);
+    needed = false;
+    run_for(kDeadline);
+    return test::heap_bytes();
+  };
+  const std::ptrdiff_t never_asked = watch_all_for(0s);
+  EXPECT_LT(watch_all_for(3s), never_asked + 4 * kPeers);
+  EXPECT_GT(probes, kPeers);
 }
 
 TEST_F(Watch, RepeatedPausesOfOursDoNotPostponeTheFailureOfADeadPeer) {

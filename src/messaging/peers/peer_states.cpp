@@ -29,13 +29,14 @@ PeerState* PeerStates::lend(PeerIndex peer) {
 }
 
 PeerState* PeerStates::open(PeerIndex peer) {
-  PeerState** place = nullptr;
-  if (!try_allocating([&] { place = &by_peer_[peer]; })) return nullptr;
+  std::uint32_t* place = nullptr;
+  if (!try_allocating([&] { place = &places_[peer]; })) return nullptr;
   PeerState* peer_state = peer_states_.take();
   if (peer_state == nullptr) return nullptr;
   peer_state->peer = peer;
   if (is_compacted(peer)) expand_into(*peer_state);
-  return *place = peer_state;
+  *place = slot_of(peer_state->id) + 1;
+  return latest_ = peer_state;
 }
 
 void PeerStates::expand_into(PeerState& peer_state) {
@@ -69,7 +70,8 @@ void PeerStates::compact(PeerState& peer_state) {
 // An idle peer state's lists are empty and its counts are 0, so it is as good as new.
 void PeerStates::take_back(PeerState& peer_state) {
   peer_state.header_only = false;
-  *by_peer_.find(peer_state.peer) = nullptr;
+  *places_.find(peer_state.peer) = 0;
+  latest_ = nullptr;
   peer_states_.give_back(peer_state);
 }
 

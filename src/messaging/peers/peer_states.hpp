@@ -84,8 +84,9 @@ class PeerStates {
 
  private:
   PeerState* find_expanded(PeerIndex peer) const {
-    PeerState* const* peer_state = by_peer_.find(peer);
-    return peer_state ? *peer_state : nullptr;
+    if (latest_ != nullptr && latest_->peer == peer) return latest_;
+    const std::uint32_t* place = places_.find(peer);
+    return place != nullptr && *place != 0 ? latest_ = &peer_states_.in_slot(*place - 1) : nullptr;
   }
   bool is_compacted(PeerIndex peer) const {
     return compacted_count_ != 0 && compacted_.find(peer) && *compacted_.find(peer);
@@ -103,7 +104,9 @@ class PeerStates {
   void compact(PeerState& peer_state);
   void take_back(PeerState& peer_state);
 
-  PerPeer<PeerState*> by_peer_;
+  /// One more than the slot of each peer's state, or 0. Every peer keeps this for good, so it is no pointer.
+  PerPeer<std::uint32_t> places_;
+  mutable PeerState* latest_ = nullptr;  ///< The last that was found, since one message asks for it many times.
   Slab<PeerState> peer_states_;
   std::size_t most_expanded_;
   std::size_t compacted_count_ = 0;

@@ -36,7 +36,7 @@ class WaitingList {
       const PeerIndex peer = first_;
       const Entry entry = std::exchange(entries_[peer], {});
       first_ = entry.next;
-      --size_;
+      if (--size_ == 0) entries_ = {};
       if (entry.bytes != 0) return Request{peer, entry.bytes};
     }
     return std::nullopt;
