@@ -32,6 +32,16 @@ This deleted `FailureSite`, `set_holding_failures`, `reads_no_events`, `draws_ke
 
 **What stays of the old mechanism.** The first access that finds a successor fails at the initiator, also under a drawn key, because the header promises that. It happens once for each address vector, so new endpoints get through.
 
+**A caller that was missed.** The torch back end leaves word of a finish, or of a failed exit, through an endpoint of its own and under chosen keys. It gave addresses alone, and it ignores errors there, so every word was refused unseen.
+`torch_failed_exit_passes_for_finished` and three other tests failed. It now gives the ranks' identities.
+
+## A host and a port in libfabric
+
+A client inserts a host and a port, and writes under the key 7. In one run 7 is a constant of both programs, and the server has only just started, so the write must land. In another, an earlier server has passed 7 on by other means and died before any packet of the client's reached it.
+The client's calls are the same, and so are the new server's calls and packets. Comparing the server's age with the time of the insert does not help, since a client may start before its server. Refusing both would end every client that is given its peer's address on a command line.
+
+Only the client can say which it means, and libfabric has two ways: a name from `fi_getname` holds the incarnation, and a key from `FI_MR_PROV_KEY` proves it. The author of the rule found this case, and another model wrote the proof.
+
 ## Cost
 
 One byte in each read, write and atomic, and one look into the array of names at its post, in place of two looks into sets. An access that is refused takes a round trip, where some were refused as they were posted.

@@ -5,12 +5,12 @@ compile last_small_send
 export OMPI_MCA_mpi_yield_when_idle=1
 lab 2
 
-# last_moment STATUS FAULT [ARGUMENT]: a verdict that the command ends by itself, with a status that matches.
+# last_moment STATUS FAULT [ARGUMENT]: a verdict that the command ends by itself within 30 s, with a status that matches.
 last_moment() {
   local status
   rm -f go
   : >"$log"
-  logged across 30 h0,h1 -np 2 "$program" "${@:3}" &
+  logged across 30s h0,h1 -np 2 "$program" "${@:3}" &
   control await 20 2 ^started
   sleep 1 # The barrier's last messages are acknowledged.
   case $2 in
