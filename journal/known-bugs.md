@@ -161,7 +161,7 @@ After "Fixed" comes the test that holds the fix. After "Open" comes the scenario
 |---|---|---|
 | K95 | The load of `Trial.EveryPromiseHoldsUnderFaults` failed now and then on overloaded cores. | **Open:** none. [One cause](bugs/own_pause_delays_error.md) is fixed, and the first record is lost. Five new runs on overloaded cores passed. |
 | K96 | In the trial `storm`, accesses between healthy peers once stood still. | **Open:** none. [Two causes](standstills.md) are fixed, and the record is lost. |
-| K97 | A peer's footprint is measured close to its limit of 128 bytes. | **Open:** none. It was a bug, and is [partly fixed](bugs/probed_peers_exceed_footprint.md). |
+| K97 | A peer's footprint is measured close to its limit of 128 bytes. | **Open:** none. It was a bug, and is [fixed](bugs/probed_peers_exceed_footprint.md). |
 | K98 | `many_groups_delay_error` and `dying_rank_gives_survivors_bad_key` each failed once under overload. | **Open:** none. The first was reproduced, with errors after 11 to 16 s, and so can still fail on an overloaded machine. A run takes 12 s of processor time, of which a profile gives no function a tenth. The second [is traced](bugs/dying_rank_gives_survivors_bad_key.md). |
 | K99 | Seed 2000000000128 passes only by timing. | **Open:** `heavy_loss_gives_up_live_peers`. It seems to be K71. The simulator is exact, so that test cannot vary between runs. |
 | K100 | Two simulated tests pass only on most seeds. | **Open:** `starved_gather_fails_on_some_seeds`. The first is K67. In the second [nothing fails](bugs/suspected-timing.md), and one sender is unlucky. |

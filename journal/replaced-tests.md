@@ -424,3 +424,34 @@ A model that had written none of these changes read the differences of their tes
 | The simulator's | The same seeds, modes and limits. `expect_clean` also counts the runs. The wiretap is new, so what it skips was never checked. |
 | Conformance and chaos | Stricter. Each load keeps its mode, and the one over TCP now uses TCP. |
 | `survive_setup_reads_stale_shared_value` | It had come to read `state.saved` in place of its own variable, which hid a new wrong answer. Two programs that follow 9eaccee6's guide ended with other weights after a kill, and no error. |
+
+## Guards against stalls
+
+A model that had not written [the guards](stall-guards.md) read their code, and listed the 94 lines that wait for an outcome. It read those that follow a silence or a cut in their context. It also searched the rows that have a guard for words about time, and their pages for a bug that was only a delay.
+
+| class | verdict |
+|---|---|
+| Waits for the set-up | They were never verdicts. |
+| Waits for an outcome | Wherever a row names a promise's 10 s, `holds` or the program's own timer judges it by the wall clock, after the wait. The other waits that were read tell an outcome from none. |
+| Total times | One was a verdict: the 30 s of `last_moment.sh` are all that `mpi_finalize_outlasts_lost_machine` says of time. **Put back** on the wall clock. `pool_goes_on_after_closed_region` and `fixed_port_silences_healthy_rank` are judged by what happens, and stay guards. |
+| The limits of `shell()` | None that was found is a verdict. |
+| The mechanism | A guard always expires: its clock goes on while a test sleeps, and without `guard-clock`. The wait of any thread for a core is excused, so a delay just past a guard can pass on a crowded machine. |
+| `.ci`, `tests/schedule`, `tests/affected` and the runner | By reading, no failure passes unnoticed: a stage passes only by its last step's mark, and each keeps its commands. An expected failure still counts any status but 2, 77 and 127 as its bug, even the end of its 600 s. |
+
+## Chosen keys, and the one path of `survive`
+
+The same model read the differences of these tests.
+
+| tests | verdict |
+|---|---|
+| `ChosenKey.*` for `UnreadFailure.*` | Stricter. Every kind of access stays refused, whatever has been read. The old cases told apart ways of reading a failure, which now matter only in the plug-in, and `Incarnations.*` keeps those. |
+| `Replaced.*` and `Lives` | Stricter: a second write must fail too. Two tests of new endpoints took drawn keys, and `AnEndpointThatIsOpenedAfterTheKeysWereForgotten…` has their case with a chosen one. `Lives` no longer inserts an address alone. |
+| The two tests of `draws_keys` | The bit is gone. |
+| Chaos, security and the storm | As strict. The workers forget keys before each access, so they do not test the new rule, as they did not test the old. The clients now accept `ambiguous_restart` after a move, which is the new contract. |
+| `Identity.SurvivesTheTripThroughText` | It failed, since the largest number is now `@first`. It takes the one below, and `@first`, and no endpoint draws that number. |
+| The tests of `survive` that now demand a refusal | As strict: each names the message, and nearly all also keep every bit with the remedy. No test that allowed either outcome is left among them. |
+| `MethodsOfTrain`, `NewModules`, and the deleted scenarios | What they restored is now refused on the first run, and that is tested. |
+| `old_epoch_folder_does_not_resume` | The round that it no longer counts was the made-up one. The weights are compared as before. |
+| `survive_setup_reads_stale_shared_value` | Weaker, as above. A fresh program that kept its best loss in a global dictionary showed the same wrong answer. |
+
+Of 16 fresh programs with a kill, 12 kept every bit, and one was refused for a scheduler that `State` lacked. Three differed with no error: that dictionary, [a stream that reads its position in `__iter__`](one-path.md), and one that read a scheduler's `last_epoch` before the loop. A job that grew counted each sample once.

@@ -67,7 +67,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [restarted_spare_takes_only_files](restarted_spare_takes_only_files.md) | fixed | A restarted spare left with the only files |
 | [send_to_woken_peer_is_reset](send_to_woken_peer_is_reset.md) | open | A send to a peer that has just woken can fail |
 | [newcomer_inherits_wait_for_vacant_address](newcomer_inherits_wait_for_vacant_address.md) | open | A process at a new address can be reset by a peer that had long waited for that address |
-| [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | partly fixed | One probe made 256 peers take over 128 bytes each |
+| [probed_peers_exceed_footprint](probed_peers_exceed_footprint.md) | fixed | One probe made 256 peers take over 128 bytes each |
 | [refresh_blames_another_rank](refresh_blames_another_rank.md) | fixed | `refresh` fails an operation in the name of another rank |
 | [random_kills_hung_once](random_kills_hung_once.md) | open | A training job once did not recover from a kill |
 | [survive_refuses_method_set_once](survive_refuses_method_set_once.md) | fixed | A method that `train` sets only once ends the survivors of a failure |
