@@ -25,6 +25,25 @@ The figures for the third are from an independent study of 9eaccee6, made by a m
 - `state.first.stream` seemed safe for any object that the loop restores in place. But `zip` asks for the iterator at once, and an `__iter__` that reads the position then began again at the first sample after a failure, with no error. One of 16 fresh programs by another model showed it.
   The set-up's iterators of such objects are now watched, and one that is alive as the loop begins is refused (`survive_restarts_eager_stream`). Putting the call off until the first round would move its draws into a round that only a resumed run repeats.
 
-**What is left.** A read through the program's own name for a part of the state, such as a global dictionary, cannot be watched. Before the loop it gave the commit's value, and now gives the first, with no error. Refusing every such name would end `log = []; State(log=log)`, and finding the read in the source [has failed before](checking-survive.md). A set-up that draws only `if state.saved.step == 0` still shifts its later draws. Both are [variables outside `State`](bugs/survive_misses_state_outside.md).
+**Three cases were left** at 94bd49c3, each with other weights or a stopped log and no error.
+
+*A read through the program's own name,* such as a global dictionary, gave the first value before the loop, where 9eaccee6 gave the commit's. Only the last of these was built:
+
+| option | why not, or what it costs |
+|---|---|
+| The data hold the commit's contents | `size = progress["size"]` is right, but `base = progress["rate"]` is wrong with no error. A list that the set-up appends is detached again. |
+| Refuse every such name | It ends `log = []; State(log=log)`, though only the rounds use `log`. |
+| Fill the data with unusable values | `len`, `in` and `get` would still answer. |
+| Find the read in the source | [That has failed before](checking-survive.md). |
+| **The names hold a stand-in that refuses every use** | A set-up that reads a constant that way needs one more line. Each call walks all that `train` can reach, if `State` has such data. |
+
+A tuple, a default or a view cannot hold a stand-in, so to reach the data through one is refused even if nothing reads it. What only a library's own globals or a C extension refers to is not found.
+
+*A draw that depended on `state.saved`* shifted the later ones. Comparing the generators with the first call's would show that only in a recovery, and not if the set-up ends with a seed. So a first call may not move them once it has read `state.saved`. Whatever a later call draws from there on, the first call had no draw there to shift, so a validation on resuming stays exact. The price is that `print(state.saved.step)` must follow `make_model()`. Two programs of the tests had it the other way round.
+The rule does not see a generator that `State` lacks, draws that are undone as under `fork_rng`, or a job that never makes a first call since it goes on from a folder.
+
+*A folder that 9eaccee6 had upgraded* has what `train` had added in its first state, and no name for it in any commit. From such a folder the log had 7 losses in place of 14. Those objects now get names as the parts of formats 1 and 2 do. The steps that 9eaccee6 made with the detached mask stay as they were.
+
+These fixes took about 150 lines and made none needless, so `survive` is now larger than at 9eaccee6.
 
 `survive` is frozen from here on. Take the fresh process only if survivors are again found to differ from replacements.

@@ -8,4 +8,4 @@
 
 **Fix.** On [the one path](../one-path.md), such a commit is loaded, packed again with the names of what the set-up has made, and loaded into those objects.
 
-**Test.** The scenario of this name.
+**Test.** The scenario of this name. `upgraded_folder_detaches_what_train_sets` has a folder that 9eaccee6 has gone on from.

@@ -7,6 +7,6 @@
 **Why it stayed open at first.** Showing `train` step 0 would make it truncate logs and start streams again. Comparing the generators as the loop begins shows the difference only after a failure, and not whether a draw outlives the set-up.
 It would then end correct jobs, such as one that validates when it resumes (`survive_misses_hidden_state`, case `draw_when_resumed`) or seeds by its step. Neither was built.
 
-**Fix.** On [the one path](../one-path.md), reading `state.step` before the loop is an error. With `state.first.step`, every call makes the same draws. A set-up that asks `state.saved` has said that it differs.
+**Fix.** On [the one path](../one-path.md), reading `state.step` before the loop is an error. With `state.first.step`, every call makes the same draws. A first call that draws after it has read `state.saved` is refused.
 
-**Test.** The scenario of this name.
+**Test.** The scenario of this name, and `survive_setup_draws_after_saved`.

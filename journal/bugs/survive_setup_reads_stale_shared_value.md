@@ -4,6 +4,6 @@
 
 **Cause.** Since 3f870c71, all that a model, optimizer or scheduler reaches was [taken back to the beginning](../before-the-loop.md).
 
-**Fix.** What the state also has outside those stays the commit's.
+**Fix.** What the state also had outside those stayed the commit's. On [the one path](../one-path.md) such a read is refused on the first run, and `state.saved` gives the commit's value.
 
 **Test.** The scenario of this name.

@@ -31,7 +31,7 @@ from ._place import Place, require_first_in_zip
 from ._reach import Reach, Variables
 from ._resizing import Resizing
 from ._roll_call import RollCall
-from ._setup import require_trained, setting_up
+from ._setup import aliases_of, require_trained, setting_up
 from ._sharing import Listing, Sharing, shared_by
 from ._state import Keeper, State
 from ._storages import StorageWriter
@@ -40,6 +40,9 @@ from ._wrappers import Record, Wrappers
 T = TypeVar("T")
 
 _FIRST_VERSION = 1  # The state that `survive` itself commits, before it first calls `train`.
+_LATE_DRAW = """before its loop, `train` has drawn random numbers, or set a seed, after it had read `state.saved`, so \
+after a failure it could draw others. Read `state.saved` after the last draw, or move what depends on it into the loop \
+or under `with torch.random.fork_rng():`"""
 _NO_BEGINNING = """the folder lacks the checkpoint "sennit.torch.beginning", so before its loop `train` finds the \
 first state of this job, and not that of the job that began the training"""
 
@@ -70,6 +73,8 @@ class Commits(Keeper):
         self._functions: dict[str, Functions] = {}  # For each inventory, from when the loop begins.
         self._named_parts: NamedParts | None = None  # Likewise.
         self._first_draws: Any = None  # The generators' states as `train` was first called, packed.
+        self._draws_at_saved: Any = None  # Likewise, as this call read `state.saved`.
+        self._unnamed: list[Any] = []  # What the first state has brought that this program has not made.
         self._end: dict[str, Any] | None = None
         self.machines: list[int] = []  # Where each rank was when the job got its size. That orders a sum's additions.
         self._may_restore, self._disk_lacks_beginning, self._place = True, False, Place()
@@ -102,17 +107,21 @@ class Commits(Keeper):
         for path, draws in _formats.first_draws(restored).items() if restored.part >= 0 else ():
             if path in generators:  # A rank that was added has its own, which the first state lacks.
                 GENERATOR.put(generators[path], draws)
-        self._first_draws = _values.dumps({path: GENERATOR.read(each) for path, each in generators.items()})
+        self._first_draws = self._draws()
         self._first = self._keep_beginning(beginning if first is beginning and not new else None)
+        self._unnamed = self._state.unnamed()
         if not restored:
             self._checkpoint.save(**self._pack())
 
     def call(self, train: Callable[[State], T], state: State) -> T:
         """A call that has made no loop has not seen the commit, and so is made again with that."""
-        with self._wrappers.watching(), self._lost_state.watching(), self._hooks.watching(self._lost_state.restores):
-            with setting_up(state, self, self._copy_of_saved) as self._end_setup, contextlib.closing(self._opened):
-                self._opened.watch(self._state)
+        with contextlib.closing(self._opened), self._wrappers.watching(), self._lost_state.watching():
+            self._opened.watch(self._state)
+            aliases = aliases_of(train, state, self._state)
+            hooks = self._hooks.watching(self._lost_state.restores, aliases.lifted)
+            with setting_up(state, self, aliases, self._copy_of_saved) as self._end_setup, hooks:
                 result = train(state)
+                aliases.allow()
                 if self._resumed:
                     self._state.adopt()
                     self._load_commit(self._resumed)
@@ -193,6 +202,10 @@ class Commits(Keeper):
     def _objects(self) -> list[Any]:
         return [each for inventory in self._inventories.values() for each in inventory.objects()]
 
+    def _draws(self) -> bytearray:
+        generators = self._state.originals(*GENERATOR_CLASSES)
+        return _values.dumps({path: GENERATOR.read(each) for path, each in generators.items()})
+
     def _position(self) -> list[Any]:
         epoch = self._state.root.get("epoch")
         return [self._state.root["step"], type(epoch) is int and epoch]
@@ -212,6 +225,8 @@ class Commits(Keeper):
             self._hooks.remove_again(resumed.get("registered"), resumed.parts != self._resizing.job.size)
             _formats.require_hooks(self._inventories, resumed)
             self.plan, self._resumed_position = resumed.get("plan", b""), self._position()
+        elif self._draws_at_saved not in (None, self._draws()):  # If not, a later call's draws there shift no others.
+            raise RuntimeError(_LATE_DRAW)
         else:
             self._load(self._snapshot())
         if lost := self._lost_ranks():
@@ -225,7 +240,10 @@ class Commits(Keeper):
         self._hooks.put_back(commit.get("hooks"), commit.part < 0)
         names, first = {name: each.names() for name, each in self._inventories.items()}, dict(root := self._state.root)
         wrappers = self._load(commit, self._kept_of(commit), commit.part < 0)
-        heirs = {name: _formats.heirs_in(each, commit, names[name]) for name, each in self._inventories.items()}
+        heirs = {
+            name: _formats.heirs_in(each, commit, names[name], self._unnamed)
+            for name, each in self._inventories.items()
+        }
         if any(heirs.values()):
             wrappers = self._load(_copied(self._snapshot(wrappers, heirs)))
         lacking = [name for name in self._state.first_names if name in first and name not in root]
@@ -253,6 +271,7 @@ class Commits(Keeper):
 
     def _copy_of_saved(self) -> types.SimpleNamespace:
         """What the commit does not give this rank has its first value."""
+        self._draws_at_saved = self._draws()
         commit, values = self._resumed or self._first, dict[str, Any]()
         for name in (each for each in ("made", "state") if each in commit):
             values |= copy_of(commit, name, self._state.allow_pickle)

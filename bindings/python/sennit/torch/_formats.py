@@ -82,10 +82,13 @@ def added_to(commit: Mapping[str, Any], names: list[str], told: Mapping[str, lis
     return [each for each in names if each not in known]
 
 
-def heirs_in(inventory: Inventory, commit: Mapping[str, Any], before: dict[str, str]) -> dict[int, str]:
+def heirs_in(
+    inventory: Inventory, commit: Mapping[str, Any], before: dict[str, str], unnamed: list[Any]
+) -> dict[int, str]:
     """Follows a load, `before` which the inventory had those `names`. Returns names for the objects that it has made
     anew only because an earlier release had none for them, by their `id`s. Those are the parts of a model or an
-    optimizer that a round had replaced, and in formats 1 and 2 whatever `train` had added."""
+    optimizer that a round had replaced, and in formats 1 and 2 whatever `train` had added. If an earlier release has
+    gone on from those formats, that is `unnamed` in the first state, and its commits have never named it either."""
     found, named = inventory.by_path(), inventory.names()
     replaced = tuple(
         f"{path}."
@@ -95,11 +98,14 @@ def heirs_in(inventory: Inventory, commit: Mapping[str, Any], before: dict[str, 
         if part not in named
     )
     taken = set(named.values())
+    kept = set(map(id, unnamed if "moved hooks" in commit or "shared" not in commit else ()))
     return {
         id(found[path]): name
         for path, name in before.items()
         if path not in named and name not in taken and type(found.get(path)) is type(inventory.original_at(name))
-        if path.startswith(replaced) or ("format" not in commit and name.startswith("+"))
+        if path.startswith(replaced)
+        or ("format" not in commit and name.startswith("+"))
+        or id(inventory.original_at(name)) in kept
     }
 
 

@@ -38,14 +38,14 @@ def _constant(name: str, value: Any) -> Variable:
     return Variable(id(value), name, lambda: value, None)
 
 
-def _entry(name: str, table: dict[str, Any], key: str) -> Variable:
+def entry(name: str, table: dict[str, Any], key: str) -> Variable:
     def write(value: Any) -> None:
         table.pop(key, None) if value is ABSENT else table.update({key: value})
 
     return Variable((id(table), key), name, lambda: table.get(key, ABSENT), write)
 
 
-def _slot(name: str, holder: Any, key: str) -> Variable:
+def slot(name: str, holder: Any, key: str) -> Variable:
     """A cell's contents, a class's own attribute, or one of `__slots__`."""
 
     def read() -> Any:
@@ -66,9 +66,9 @@ def _attributes(holder: Any, keys: set[str]) -> Iterator[Variable]:
     for key in sorted(each for each in keys if not each.startswith("__") or each == "__call__"):
         name = f"{holder.__name__ if has_name else type(holder).__name__ + '()'}.{key}"
         if isinstance(holder, type) or isinstance(getattr(type(holder), key, None), types.MemberDescriptorType):
-            yield _slot(name, holder, key)
+            yield slot(name, holder, key)
         elif hasattr(holder, "__dict__"):
-            yield _entry(name, vars(holder), key)
+            yield entry(name, vars(holder), key)
 
 
 def _codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -88,8 +88,8 @@ def names_in(function: Any) -> set[str]:
 def _of_function(function: Any) -> Iterator[Variable]:
     code, named = function.__code__, sorted(names_in(function) & function.__globals__.keys())
     cells = zip(code.co_freevars, function.__closure__ or ())
-    outer = {key: _slot(f"{code.co_name}.{key}", cell, "cell_contents") for key, cell in cells}
-    outer |= {key: _entry(key, function.__globals__, key) for key in named if key not in outer}
+    outer = {key: slot(f"{code.co_name}.{key}", cell, "cell_contents") for key, cell in cells}
+    outer |= {key: entry(key, function.__globals__, key) for key in named if key not in outer}
     instructions = (each for inner in _codes_in(code) for each in dis.get_instructions(inner))
     assigned = {each.argval for each in instructions if each.opname in _ASSIGNMENTS}
     for key, each in outer.items():

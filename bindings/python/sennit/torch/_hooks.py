@@ -132,12 +132,13 @@ class Hooks:
         self._before_train = len(self._entries)
 
     @contextlib.contextmanager
-    def watching(self, is_committed: Callable[[Any], bool]) -> Iterator[None]:
+    def watching(self, is_committed: Callable[[Any], bool], lifted: Callable[[], Any]) -> Iterator[None]:
+        """While `lifted`, the program's variables hold their own values."""
         self._is_committed = is_committed
         with self.methods.watching(), contextlib.ExitStack() as stack:
             for owner in *_OWNERS, *_GLOBAL_OWNERS:
                 for name in [each for each in vars(owner) if each.startswith("register_") and each.endswith("_hook")]:
-                    stack.enter_context(replaced(owner, name, self._registering(vars(owner)[name])))
+                    stack.enter_context(replaced(owner, name, lifted()(self._registering(vars(owner)[name]))))
             yield
 
     def record(self) -> bytearray:

@@ -75,6 +75,15 @@ class Inventory:
     def objects(self) -> list[Any]:
         return [each.value for each in self._walk(None)]
 
+    def unnamed(self) -> list[Any]:
+        """Those that would be originals, had the state held them at first."""
+        return [each.value for each in self._walk(None) if _is_original(each) and id(each.value) not in self._paths]
+
+    def data_in(self, value: Any) -> list[Any]:
+        """Its parts that can change in place, or have such parts. It looks into no model or other holder."""
+        found = (each for each in self._walk(None, [value])[1:] if not each.is_held and each.kind is not kinds.OPAQUE)
+        return [each.value for each in found if each.kind is not kinds.FROZEN or each.kind.parts(each.contents)]
+
     def by_path(self) -> dict[str, Any]:
         return {each.path: each.value for each in self._walk(None)}
 

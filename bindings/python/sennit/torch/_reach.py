@@ -19,35 +19,37 @@ from ._state import State
 from ._storages import StorageWriter, View, storage_of
 
 
-def _memory_of(value: Any) -> int:
+def memory_of(value: Any) -> int:
     """It is the same for all views of a tensor."""
     is_dense = type(value) in (torch.Tensor, torch.nn.Parameter) and value.layout is torch.strided
     return (is_dense and storage_of(value).data_ptr()) or id(value)
 
 
+def reachable(roots: list[Any], names: set[str]) -> list[Any]:
+    """All that the roots refer to, however indirectly. It follows only the globals, and the attributes of a `State` or
+    a Python module, that the program's code among them names. Those are added to `names`."""
+    scopes, seen, unread = [], {}, list(roots)
+    while unread:
+        if (cls := type(value := unread.pop())) not in kinds.LEAVES and id(value) not in seen:
+            seen[id(value)] = value
+            unread += referents_of(value, names)
+            if issubclass(cls, State) or (issubclass(cls, types.ModuleType) and not is_of_a_library(value)):
+                scopes.append(value)
+        if not unread:
+            named = (vars(scope).get(name) for scope in scopes for name in names)
+            unread += (each for each in named if type(each) not in kinds.LEAVES and id(each) not in seen)
+    return list(seen.values())
+
+
 class Reach:
-    """The `held` objects and the generators that the roots refer to, however indirectly. It follows only the
-    globals, and the attributes of a `State` or a Python module, that the program's code among them names."""
+    """The `held` objects and the generators that are `reachable` from the roots."""
 
     def __init__(self, roots: list[Any], held: list[Any]):
-        wanted = set(map(_memory_of, held))
-        self._objects: list[Any] = []
         self._names: set[str] = set()
-        scopes, seen, unread = [], {}, list(roots)
-        while unread:
-            if (cls := type(value := unread.pop())) not in kinds.LEAVES and id(value) not in seen:
-                seen[id(value)] = value
-                if issubclass(cls, (State, types.ModuleType)):
-                    scopes += [value] if issubclass(cls, State) or not is_of_a_library(value) else []
-                    unread.append(cls)  # A subclass of `State` may have methods and properties.
-                else:
-                    self._objects += [value] if _memory_of(value) in wanted or cls in kinds.GENERATOR_CLASSES else []
-                    unread += _referents_of(value, self._names)
-            if not unread:
-                named = (vars(scope).get(name) for scope in scopes for name in self._names)
-                unread += (each for each in named if type(each) not in kinds.LEAVES and id(each) not in seen)
-        self._states = [each for each in scopes if isinstance(each, State)]
-        self._objects = [each for each in self._objects if id(each) not in map(id, global_generators())]
+        wanted, found = set(map(memory_of, held)), reachable(roots, self._names)
+        self._states = [each for each in found if issubclass(type(each), State)]
+        found = [each for each in found if memory_of(each) in wanted or type(each) in kinds.GENERATOR_CLASSES]
+        self._objects = [each for each in found if id(each) not in map(id, global_generators())]
 
     def __call__(self) -> list[Any]:
         """Stands for all that those hold now."""
@@ -84,7 +86,7 @@ class Variables:
             if issubclass(cls, (list, tuple, dict)):
                 unread += (each for each in gc.get_referents(value) if callable(each) or Dataset in type(each).__mro__)
             elif issubclass(cls, (type, types.FunctionType, types.MethodType, functools.partial, property)):
-                unread += _referents_of(value, self._names)
+                unread += referents_of(value, self._names)
             elif not issubclass(cls, types.ModuleType):
                 unread += cls, *attributes_of(value).values()
         self._owners = list(seen.values())
@@ -101,7 +103,7 @@ class Variables:
         values: list[Any] = []
         for owner in self._owners:
             if type(owner) is types.FunctionType:
-                values += _referents_of(owner, set())
+                values += referents_of(owner, set())
             else:
                 reads_all = callable(owner) and is_of_a_library(owner)  # The names in a library's code are not known.
                 values += (each for name, each in attributes_of(owner).items() if reads_all or name in self._names)
@@ -116,12 +118,14 @@ def attributes_of(value: Any) -> dict[str, Any]:
         return {}
 
 
-def _referents_of(value: Any, all_names: set[str]) -> list[Any]:
+def referents_of(value: Any, all_names: set[str]) -> list[Any]:
     """It adds the names in a function of the program to `all_names`."""
     if (cls := type(value)) is types.FunctionType:
         names = set() if is_library(value.__globals__.get("__name__", "")) else names_in(value)
         all_names |= names
         return [*kinds.kept_by(value), *vars(value).values(), *map(value.__globals__.get, sorted(names))]
+    if issubclass(cls, (State, types.ModuleType, types.FrameType)):
+        return [cls]  # A subclass of `State` may have methods and properties.
     if issubclass(cls, type):
         return [] if is_of_a_library(value) else [*vars(value).values(), *value.__bases__]
     return [value.base] if issubclass(cls, np.ndarray) else gc.get_referents(value)

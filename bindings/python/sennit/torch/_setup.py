@@ -13,6 +13,8 @@ import torch
 
 from . import _inventory
 from . import _kinds as kinds
+from ._aliases import Aliases
+from ._reach import memory_of
 from ._state import Keeper, State
 
 _UNSAID = """before its loop, `train` must say which value of `state.{0}` it means. Write `state.saved.{0}` for a \
@@ -32,19 +34,27 @@ def _is_trained(value: Any) -> bool:
     return {isinstance(each, _TRAINED) or (torch.is_tensor(each) and each.requires_grad) for each in parts} == {True}
 
 
+def aliases_of(train: Any, state: State, inventory: _inventory.Inventory) -> Aliases:
+    parts = (
+        (name, each) for name, held in vars(state).items() if not _is_trained(held) for each in inventory.data_in(held)
+    )
+    return Aliases([train, state], inventory, {memory_of(each): name for name, each in parts if not _is_trained(each)})
+
+
 def require_trained(made_by_train: dict[str, Any]) -> None:
     for name in (name for name, each in made_by_train.items() if not _is_trained(each)):
         raise RuntimeError(_UNTRAINED.format(name))
 
 
 class _First:
-    def __init__(self, state: State):
-        vars(self)["_state"] = state
+    def __init__(self, state: State, aliases: Aliases):
+        vars(self).update(_state=state, _aliases=aliases)
 
     def restore(self, **made_by_train: Any) -> None:
         self._state._keeper.restore(made_by_train, True)
 
     def __getattr__(self, name: str) -> Any:
+        self._aliases.allow(name)
         return () if name == "lost_ranks" else object.__getattribute__(self._state, name)
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -52,12 +62,17 @@ class _First:
 
 
 @contextlib.contextmanager
-def setting_up(state: State, keeper: Keeper, copy_saved: Callable[[], Any]) -> Iterator[Callable[[], object]]:
+def setting_up(
+    state: State, keeper: Keeper, aliases: Aliases, copy_saved: Callable[[], Any]
+) -> Iterator[Callable[[], object]]:
     """Goes round `train`, and gives the function that ends its set-up. Until then the state has a subclass that watches
     it, so the rounds pay nothing for that."""
     cls, own = type(state), vars(state)
     unsaid = {name for name, each in own.items() if not _is_trained(each)}
-    views: dict[str, Callable[[], Any]] = {"first": lambda: _First(state), "saved": functools.cache(copy_saved)}
+    views: dict[str, Callable[[], Any]] = {
+        "first": lambda: _First(state, aliases),
+        "saved": functools.cache(copy_saved),
+    }
 
     def read(state: State, name: str) -> Any:
         is_missing = name not in own and not (name in views or name.startswith("_") or hasattr(cls, name))
@@ -76,11 +91,13 @@ def setting_up(state: State, keeper: Keeper, copy_saved: Callable[[], Any]) -> I
     def end() -> None:
         views.clear()
         state.__class__ = cls
+        aliases.begin_loop()
 
     members = {"__slots__": (), "__module__": cls.__module__, "__getattribute__": read, "__setattr__": write}
     state._keeper, state.__class__ = keeper, type(cls.__name__, (cls,), members | {"__qualname__": cls.__qualname__})
     try:
         yield end
     finally:
+        aliases.allow()
         end()
         state._keeper = Keeper()

@@ -270,7 +270,9 @@ def appending() -> None:
 def splitting() -> None:
     def train(state: State) -> None:
         torch.manual_seed(0)
-        if (state if has("unsaid") else state.first).step == 0 or not has("first_call"):
+        if (state if has("unsaid") else state.saved if has("saved") else state.first).step == 0 or not has(
+            "first_call"
+        ):
             model(next(iter(torch.utils.data.DataLoader(data, 4))))
         training, _ = torch.utils.data.random_split(data, [32, 8])
         ddp = DistributedDataParallel(model)
@@ -303,7 +305,7 @@ def configuring() -> None:
     model.config = progress if has("shared") else None
 
     def train(state: State) -> None:
-        ddp, size = DistributedDataParallel(model), state.saved.progress["size"]
+        ddp, size = DistributedDataParallel(model), (progress if has("alias") else state.saved.progress)["size"]
         for step in state.steps(16):
             strike(state)
             if step == 3:

@@ -96,7 +96,9 @@ const Scenarios kTable{
       has + 'this DistributedDataParallel is from before a failure'
     )sh"},
     exact("survive_cannot_restore_thin_shard", "sharding", {"sharding+thin"}, {kLatestTorch}),
-    exact("survive_setup_reads_stale_shared_value", "configuring", {"configuring+shared"}),
+    refused("survive_setup_reads_stale_shared_value", "configuring+shared+alias", "read .state.saved.progress",
+            "configuring+shared"),
+    refused("survive_setup_draws_after_saved", "splitting+saved+first_call", "after the last draw", "splitting"),
     {.name = "a_late_communication_hook_is_refused", .script = R"sh(
       ! logged job 90 -n 1 -- $python $here/dependent.py renewing+hook "$(mktemp -d)" || fail "it ran"
       has + 'TypeError: a communication hook cannot be committed: a round'

@@ -60,7 +60,8 @@ static const Scenarios kTable{
       has 3 'rank (1 finished in its second|[02] finished in its first) life'
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
-     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared", "Reads"},
+     .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared", "Reads",
+               "OwnNames", "Draws"},
      .versions = {kDebian, kLatestTorch},
      .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},

@@ -732,6 +732,97 @@ class Reads(Trials):
         self.expect_exact(train, lambda state: state.model.register_forward_hook(Scale()))
 
 
+class OwnNames(Trials):
+    """Before the loop, `train` reads a count that the rounds raise, and not through `state`."""
+
+    def test_a_read_is_refused_until_train_has_asked_for_the_first_value(self) -> None:
+        def prepare(make: Any, naming: Any, state: State) -> None:
+            state.held = {"count": make()}
+            own["read"] = naming(state.held["count"], state)
+
+        def train(use: Any, says: bool, state: State) -> None:
+            if says:
+                self.assertIn("count", state.first.held)
+            first = float(use(own["read"]()))
+            for number in state.steps(STEPS):
+                self.assertEqual(use(own["read"]()), number)
+                count_up(state.held["count"])
+                step(state, noise() + first)
+
+        def count_up(count: Any) -> None:
+            if isinstance(count, Stream):
+                count.place += 1
+            else:
+                count += [0] if type(count) is list else 1
+
+        def in_global(count: Any, _: State) -> Any:
+            global history
+            history = count
+            return lambda: history
+
+        def in_model(count: Any, state: State) -> Any:
+            state.model.count = count
+            return lambda: state.model.count
+
+        def within(wrap: Any, unwrap: Any) -> Any:
+            return lambda count, _: functools.partial(unwrap, wrap(count))
+
+        own: dict[str, Any] = {}
+        uses = (list, len), (lambda: np.zeros(()), float), (lambda: torch.zeros(()), torch.sum)
+        namings = (
+            in_global,
+            in_model,
+            lambda count, _: lambda: count,
+            lambda count, _: lambda default=count: default,
+            within(lambda count: count, lambda count: count),
+            within(lambda count: [count], lambda held: held[0]),
+            within(lambda count: (count,), lambda held: held[0]),
+            within(lambda count: {0: count}, lambda held: held[0]),
+            within(lambda count: types.SimpleNamespace(count=count), lambda held: held.count),
+            within(lambda count: type("Settings", (), {"count": count}), lambda held: held.count),
+        )
+        for (make, use), naming in itertools.product((*uses, (Stream, lambda each: each.place)), namings):
+            prepared = functools.partial(prepare, make, naming)
+            self.expect_refused("`state.first.held`", functools.partial(train, use, False), prepared)
+            if make is list:
+                self.expect_exact(functools.partial(train, use, True), prepared)
+
+    def test_a_name_that_only_rounds_and_hooks_use_needs_no_word(self) -> None:
+        def train(state: State) -> None:
+            state.model.register_forward_hook(lambda *arguments: history.append(0) or arguments[-1] / len(history))
+            loop(state, lambda: noise() * len(history))
+            self.assertIs(state.log, history)
+
+        self.expect_exact(train, lambda state: setattr(state, "log", history))
+
+
+class Draws(Trials):
+    def test_none_may_follow_a_read_of_the_commit(self) -> None:
+        def train(draw: Code, is_late: bool, state: State) -> None:
+            if is_late and state.saved.step == 0:
+                draw(state)
+            offset, numbers = float(draw(state)), itertools.count(state.saved.step)
+            loop(state, lambda: noise() + offset * next(numbers))
+
+        for draw in (
+            lambda _: torch.rand(()),
+            lambda _: random.random(),
+            lambda _: np.random.rand(),
+            lambda state: state.dice.random(),
+        ):
+            self.expect_refused("Read `state.saved` after the last draw", functools.partial(train, draw, True))
+            self.expect_exact(functools.partial(train, draw, False))
+
+    def test_one_may_be_forked(self) -> None:
+        def train(state: State) -> None:
+            offset = torch.rand(())
+            with torch.random.fork_rng():
+                torch.rand(state.saved.step + 1)
+            loop(state, lambda: noise() + offset)
+
+        self.expect_exact(train)
+
+
 @dataclasses.dataclass(frozen=True)
 class Labels:
     left: frozenset[int]

@@ -60,10 +60,10 @@ def is_finished(state: sennit.torch.State) -> bool:
 
 def train(state: sennit.torch.State) -> str:
     global returned_commits, is_ready
-    first_step = state.saved.step
-    assert first_step >= returned_commits - (not waits), "a commit was lost"
     if is_sharded:
         state.restore(**(made := make_trained()))
+    first_step = state.saved.step
+    assert first_step >= returned_commits - (not waits), "a commit was lost"
     model, optimizer, schedule = (made if is_sharded else trained).values()
     wrapped = model if is_sharded else nn.parallel.DistributedDataParallel(model)
     for (inputs,), _, begins_epoch, ends_epoch in state.batches(dataset, 4, wait=waits):

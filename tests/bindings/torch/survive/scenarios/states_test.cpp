@@ -215,6 +215,16 @@ const Scenarios kTable{
       control rm -r disk1/run
       train 10
     )sh"},
+    {.name = "training_needs_word_for_empty_or_missing_disks", .seconds = 20, .cores = 2, .script = R"sh(
+      unset SENNIT_MAY_START_FRESH PYTHONUNBUFFERED  # The ranks must write whole lines.
+      train() { logged job 100 -n 2 --restart 1 -- $python $here/allowing.py "$@"; }
+      refused() { ! train $1 4 || fail "it ran"; has 0 '^has made'; has + "^sennit.*$2=True"; }
+      refused 01 may_start_fresh
+      must train 01 2 may_start_fresh; has 2 'steps 0 1$'
+      must train 10 3; has 2 'steps 2$'
+      refused 12 may_lack_disks
+      must train 12 4 may_lack_disks; has 2 'steps 3$'
+    )sh"},
     // The disk is full until step 3 of the first job.
     {.name = "training_folder_lacks_its_beginning", .seconds = 10, .cores = 2, .script = R"sh(
       control mount --mkdir -t tmpfs -o size=4m tmpfs disk
@@ -283,6 +293,19 @@ const Scenarios kTable{
       control cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/mask older
       resume older
       must diff own.weights older.weights
+    )sh"},
+    // Commit 9eaccee6 went on from the sample above, up to step 9, and so left two losses out of the log.
+    {.name = "upgraded_folder_detaches_what_train_sets", .seconds = 15, .cores = 2, .script = R"sh(
+      for name in calm killed later; do cp -r $project/tests/job/checkpoint/samples/format-1-torch-5-upgraded $name; done
+      weights() {
+        OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart $(($# - 2)) -- $python $here/upgraded_parts.py mask "$@"
+        has $(($# - 2)) 'restarting it'
+        has 2 "^weights .* at step $2, with $(($2 - 2)) losses"
+        grep '^weights' $log >$1.weights
+      }
+      each weights "calm 16" "killed 16 12" "later 11" "later 16"
+      must diff calm.weights killed.weights
+      must diff calm.weights later.weights
     )sh"},
     // Commit 9eaccee6 wrote the sample, up to step 7.
     {.name = "a_folder_whose_rounds_replaced_a_model_opens_whole", .seconds = 15, .cores = 2, .script = R"sh(

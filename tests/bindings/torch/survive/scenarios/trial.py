@@ -32,6 +32,7 @@ class State(sennit.torch.State):
         return self.noting(super().batches(*arguments, **options), 1)
 
     def noting(self, rounds: Iterator[Any], every: int) -> Iterator[Any]:
+        assert getattr(self, "saved", self).step >= State.committed_step, "a commit was lost"
         for each in rounds:
             State.committed_step = self.step // every * every
             yield each
@@ -77,12 +78,7 @@ def note_switch() -> None:
 
 def run(train: Callable[[State], object], options: dict[str, Any] | None = None, **attributes: Any) -> None:
     """Every rank prints a digest of its models, with what `train` has returned."""
-
-    def checked(state: State) -> object:
-        assert state.saved.step >= State.committed_step, "a commit was lost"
-        return train(state)
-
-    result = sennit.torch.survive(checked, state := State(**attributes), **(options or {}))
+    result = sennit.torch.survive(train, state := State(**attributes), **(options or {}))
     digest = hashlib.sha256()
     for model in (each for each in vars(state).values() if isinstance(each, torch.nn.Module)):
         for tensor in (*model.parameters(), *model.buffers()):

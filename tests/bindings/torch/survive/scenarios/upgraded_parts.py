@@ -28,7 +28,7 @@ def train(state: State) -> None:
         layer.register_buffer("mask", torch.ones(4, 8))
     if not hasattr(state.first, "log"):
         state.log = {"losses": []}
-    mask, losses = getattr(layer, "mask", None), state.log["losses"]
+    mask, losses = getattr(layer, "mask", None), state.first.log["losses"]
     for each in {"hooked": [model], "both_hooked": [model, state.best]}.get(case, ()):
         each.register_forward_hook(lambda *_: None)
     kept = state.best[0].weight
@@ -46,7 +46,7 @@ def train(state: State) -> None:
             losses.append(loss.item())
         elif step % 3 == 0:
             state.best.load_state_dict(model.state_dict())
-    assert kept is state.best[0].weight
+    assert kept is state.best[0].weight and mask is getattr(layer, "mask", None)
 
 
 survive(train, state := State(model=model, optimizer=optimizer, best=copy.deepcopy(model)), folder=folder)
