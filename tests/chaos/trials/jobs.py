@@ -1,5 +1,6 @@
 """Trials of jobs: long ones that survive failures, and short ones whose ranks exit."""
 
+import contextlib
 import glob
 import os
 import random
@@ -53,17 +54,19 @@ class Job(Lab):
         command = SENNIT, "run", "--node-rank", host, *self.command
         self.launchers[host] = self.start(host, f"launcher-{host}", *command, **settings)
 
+    @staticmethod
+    def processes_below(ancestor: int, host: int) -> dict[int, str]:
+        """Maps the pid of each descendant to the name that its log has, if it ever writes one."""
+        found = {}
+        for pid in descendants(ancestor):
+            with contextlib.suppress(OSError):
+                found[pid] = log_name(host, pid)
+        return found
+
     def ranks(self, host):
         """Maps the pid of each rank of the host to the name of its log."""
-        found = {}
-        for pid in descendants(self.launchers[host].pid):
-            try:
-                name = log_name(host, pid)
-            except OSError:
-                continue
-            if os.path.exists(f"{self.folder}/{name}"):
-                found[pid] = name
-        return found
+        found = self.processes_below(self.launchers[host].pid, host)
+        return {pid: name for pid, name in found.items() if os.path.exists(f"{self.folder}/{name}")}
 
     def kill(self, victims, also=()):
         return self.fault(
@@ -102,7 +105,9 @@ class Job(Lab):
         fault = self.kill(victims, launchers)
         for host in hosts:
             self.launchers[host].wait()
-        fault["lives"] += self.logs(hosts) - earlier
+        # A rank that was restarted at the last moment ends with its launcher, and may open its log only now.
+        orphans = {name for host in hosts for name in self.processes_below(self.holder(host), host).values()}
+        fault["lives"] += (orphans | self.logs(hosts)) - earlier
 
     def lose_machines(self, hosts, seconds, mute=False):
         self.kill_machines(hosts, mute)
