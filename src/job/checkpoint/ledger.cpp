@@ -102,8 +102,10 @@ std::vector<ParcelLabel> Ledger::needed_copies(const Leavers& leavers) const {
   std::vector<ParcelLabel> labels;
   labels.reserve(parcels_.size());
   for (const auto& [label, parcel] : parcels_) labels.push_back(label);
-  for (const auto& [hash, store] : stores_)
-    std::ranges::copy(store->needed_copies(leavers), std::back_inserter(labels));
+  for (const auto& [hash, store] : stores_) {
+    for (const ParcelLabel& label : store->needed_copies(leavers))
+      labels.emplace_back(label).is_flushed = claimed_.at(hash) ? 1 : 0;
+  }
   return labels;
 }
 

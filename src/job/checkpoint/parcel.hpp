@@ -19,6 +19,7 @@ struct ParcelLabel {
   std::uint32_t part = 0;
   std::int32_t copies = 0;       ///< As in `CheckpointOptions`.
   std::uint64_t disk_every = 0;  ///< As in `Store`.
+  std::uint64_t is_flushed = 0;  ///< Whether its first sender had the latest version on disk.
 
   auto operator<=>(const ParcelLabel&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/byte_order.hpp"
+#include "job/recovery/notice.hpp"
 
 namespace sennit::recovery {
 namespace {
@@ -95,10 +96,18 @@ Borrower::Found Borrower::lenders_among(std::span<const Member> all) {
   return found;
 }
 
+bool Borrower::has_notice(const Lender& lender, const OnWait& on_wait) {
+  const auto result = ask_once(lender.monitor, Topic::greeting, {}, DiskLoans::kUsualGreetingBytes, on_wait);
+  return result.status.ok() && result.message->size() >= sizeof(DiskLoans::Greeting) &&
+         load<DiskLoans::Greeting>(result.message->data()).notice != static_cast<std::uint64_t>(Notice::none);
+}
+
 Borrower::Found Borrower::find(bool needs_absent, const OnWait& on_wait) {
   for (const Time due = needs_absent ? deadline_after(now(), peer_timeout_) : spares_due_.load();; pause(on_wait)) {
     const bool is_due = now() >= due || !monitor_.ask(&Membership::view)->is_elastic();
-    if (Found found = lenders_among(processes(on_wait)); is_due || found.absent == 0) return found;
+    Found found = lenders_among(processes(on_wait));
+    const auto leaves = [&](const Lender& lender) { return has_notice(lender, on_wait); };
+    if (is_due || (found.absent == 0 && !(needs_absent && std::ranges::any_of(found.lenders, leaves)))) return found;
   }
 }
 

@@ -15,6 +15,7 @@ class Borrower final : public checkpoint::Lenders {
   void check_epoch() override;
   /// While an elastic job lacks machines, this waits for them: for a peer timeout if they are needed. Otherwise it
   /// waits only for spares that were started with the job, and hear of it in the first quarter of a peer timeout.
+  /// A machine with notice is waited for like one that is needed, since its tokens may be on their way to an heir.
   Found find(bool needs_absent, const OnWait& on_wait) override;
   void tell(ConstBytes question, Told& told) override;
   /// It waits for a member until the job has lost that.
@@ -25,6 +26,7 @@ class Borrower final : public checkpoint::Lenders {
   /// The members, followed by the spares that have enlisted.
   std::vector<membership::Member> processes(const OnWait& on_wait);
   Found lenders_among(std::span<const membership::Member> all);
+  bool has_notice(const checkpoint::Lender& lender, const OnWait& on_wait);
   bool is_member(const Address& monitor);
   bootstrap::TransferResult ask_once(const Address& monitor, DiskLoans::Topic topic, ConstBytes question,
                                      std::size_t most_bytes, const OnWait& on_wait);

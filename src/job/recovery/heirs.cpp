@@ -193,7 +193,7 @@ std::optional<Message> Visit::ask(checkpoint::Lender& /*lender*/, ConstBytes que
   bool is_lost = false;
   Message answer = checkpoint::answer_with([&] {
     try {
-      return ask_all(DiskLoans::Topic::heirs_disk, std::array{Message(question.begin(), question.end())}, most_bytes);
+      return ask_all(disk_topic_, std::array{Message(question.begin(), question.end())}, most_bytes);
     } catch (const std::system_error& error) {
       is_lost = error.code().value() == DiskLoans::kGoing || error.code().value() == ETIMEDOUT;
       throw;

@@ -96,6 +96,8 @@ class Visit final : checkpoint::LenderLine {
   checkpoint::HeirsFolder& folder() { return folder_; }
   /// It is lost once the heir is gone or has stalled.
   checkpoint::BorrowedDisk disk();
+  /// From now on `disk` is asked as a mere lender's, which answers even if it has notice.
+  void ignore_notice() { disk_topic_ = DiskLoans::Topic::disk; }
   // Any thread may call these two.
   bool is_unanswered_for(Duration period) const { return asked_.load() <= now() - period; }
   void give_up() { is_given_up_ = true; }
@@ -115,6 +117,7 @@ class Visit final : checkpoint::LenderLine {
   const Duration longest_;
   const OnWait never_called_;
   checkpoint::HeirsFolder folder_;
+  DiskLoans::Topic disk_topic_ = DiskLoans::Topic::heirs_disk;
   std::atomic<Time> asked_ = kNever;  ///< Since when it has been waiting for an answer.
   std::atomic<bool> is_given_up_ = false;
 };

@@ -253,9 +253,16 @@ std::optional<std::string> Settlement::give_tokens() {
   for (Heir* heir : setting_.heirs.staying()) {
     if (setting_.is_stopped || has_lost_tokens_ || !accounts_[heir].has_taken) continue;
     Visit visit(setting_.monitor, *heir, named_, folder_, setting_.peer_timeout);
-    BorrowedDisk disk = visit.disk();
+    Visit delivery(setting_.monitor, *heir, named_, folder_, setting_.peer_timeout);
+    delivery.ignore_notice();
+    BorrowedDisk disk = visit.disk(), for_tokens = delivery.disk();
+    const auto leave = [&](const Path& file) { leave_at(disk, file); };
+    const auto deliver = [&](const Path& token) {
+      leave_at(for_tokens, token);
+      disk.list(folder_);  // An heir that has notice by now may have listed its own tokens already.
+    };
     const auto hand_over = [&] {
-      hand_over_tokens(files_, folder_, disk, [&](const Path& file) { leave_at(disk, file); });
+      hand_over_tokens(files_, folder_, disk, leave, deliver);
       if (disk.is_lost()) throw_going();
     };
     if (succeeds(hand_over)) return std::nullopt;

@@ -637,8 +637,14 @@ bool Survival::follow_notice() {
       [this](const Membership& each) { return std::pair(notice_timer_->step(each, now()), each.heirs()); });
   if (!has_notice || !heirs) return step != Step::wait;
   const std::vector<membership::Member> staying = ranks_among(*heirs);
+  // A rank that has not restored knows only the copies that it was handed. Without a folder, nothing is saved.
+  const auto can_save_nothing = [&ledger = *job_.ledger] {
+    return ledger.is_all_flushed() ||
+           (!ledger.folders().empty() &&
+            std::ranges::all_of(ledger.needed_copies({}), std::identity(), &checkpoint::ParcelLabel::is_flushed));
+  };
   const bool is_needless =
-      staying.empty() ? job_.ledger->is_all_flushed() : hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, {}});
+      staying.empty() ? can_save_nothing() : hand_copies_on(*job_.ledger, monitor_, staying, {epoch_, {}});
   std::vector<membership::Slot> slots;
   for (const membership::Member& each : ranks_) slots.push_back(each.slot);
   const bool is_passed_on =

@@ -40,7 +40,8 @@ void TokenCount::count() {
 }
 
 void hand_over_tokens(FileSystem& own, const Path& folder, ReadableFiles& heir,
-                      const std::function<void(const Path&)>& leave_at_heir) {
+                      const std::function<void(const Path&)>& leave_at_heir,
+                      const std::function<void(const Path& token)>& deliver) {
   const auto pass_on_news = [&] {
     const Listing here(own, folder), there(heir, folder);
     for (const RollFile& file : here.rolls) {
@@ -56,13 +57,20 @@ void hand_over_tokens(FileSystem& own, const Path& folder, ReadableFiles& heir,
     return file.kind != RollFile::Kind::token || std::ranges::count(shared, file) != 0;
   });
   pass_on_news();  // An heir that takes no file costs no token.
-  // In a shared folder, a running job may have removed them between the two listings.
-  std::erase_if(tokens, [&](const RollFile& token) { return !own.open(folder / token.name()); });
-  if (tokens.empty()) return;
-  for (const RollFile& token : tokens) own.remove(folder / token.name());
-  own.sync(folder);
-  pass_on_news();  // A job may have shown its roll here, and counted the tokens, just before they went.
-  for (const RollFile& token : tokens) leave_at_heir(folder / token.name());
+  for (const RollFile& file : tokens) {
+    const Path token = folder / file.name();
+    if (!own.open(token)) continue;  // In a shared folder, a running job may have removed it between the two listings.
+    own.remove(token);
+    try {
+      own.sync(folder);
+      pass_on_news();  // A job may have shown its roll here, and counted the token, just before it went.
+    } catch (const std::system_error&) {
+      own.make_file(token);
+      own.sync(folder);
+      throw;
+    }
+    deliver(token);
+  }
 }
 
 void remove_earlier_rolls(FileSystem& files, const Path& folder, const Listing& listing, const WriteId& committed) {

@@ -51,9 +51,11 @@ class TokenCount final : public DiskSteps {
 };
 
 /// What a leaver does last for each checkpoint's folder. A token is never on two disks, so this one no longer counts
-/// afterwards, and the heir counts in its place. If it throws `std::system_error`, neither may count.
+/// afterwards, and the heir counts in its place. If it throws `std::system_error`, each token is still on one of the
+/// two, except one that `deliver` has failed with. So that must not refuse a token for the heir's own notice.
 void hand_over_tokens(FileSystem& own, const Path& folder, ReadableFiles& heir,
-                      const std::function<void(const Path&)>& leave_at_heir);
+                      const std::function<void(const Path&)>& leave_at_heir,
+                      const std::function<void(const Path& token)>& deliver);
 
 /// Removes the files of the rolls before this write's epoch. The disk must have synced the write's commit.
 void remove_earlier_rolls(FileSystem& files, const Path& folder, const Listing& listing, const WriteId& committed);

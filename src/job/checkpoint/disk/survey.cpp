@@ -67,6 +67,7 @@ void Survey::list() {
       first_vote_.has_lost_lender |= is_lost();
     });
   };
+  if (site_.borrow) site_.borrow();  // It may wait, and meanwhile a leaver may add to this disk.
   add(site_.files, site_.seat.rank);
   first_vote_.own_failure = failure_;
   for_each_borrowed(add);

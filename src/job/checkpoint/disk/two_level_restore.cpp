@@ -61,7 +61,8 @@ void TwoLevelRestore::try_disk() {
   if (site_.examine) return load();
   after_all_of(admission_.emplace(site_, *survey_, store_, opening_.allowed()), [this] {
     if (!admission_->refusal()) return load();
-    if (!survey_->lacks_machines() || !await_absent()) refusal_ = admission_->refusal();
+    // Even if no machine is absent, a leaver's token may have been between two disks.
+    if (!site_.await_absent || !await_absent()) refusal_ = admission_->refusal();
   });
 }
 

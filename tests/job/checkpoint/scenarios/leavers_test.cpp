@@ -44,6 +44,19 @@ static const std::string kSpoilt = kHeirs + R"sh(
   }
 )sh";
 
+/// Hosts 0 and 1 have written step 8. A process with `held.so` stops once it has removed a token, until `resume`
+/// exists.
+static const std::string kTokens = kNotice + R"sh(
+  control cc -shared -fPIC -D_GNU_SOURCE -include unistd.h -include string.h -include sys/stat.h -include sys/syscall.h -o held.so -x c - <<<'
+    int unlinkat(int folder, const char* name, int flags) {
+      const int result = syscall(SYS_unlinkat, folder, name, flags);
+      if (strncmp(name, "token-", 6) == 0) for (mkdir(HERE "/token-is-out", 0700); access(HERE "/resume", F_OK);) usleep(20000);
+      return result;
+    }' -DHERE="\"$tmp\""
+  export SENNIT_MAY_SHRINK=1 SENNIT_MAY_GROW=1 SENNIT_PEER_TIMEOUT=60s
+  on_machines 01 '' 8 flush; export SENNIT_MAY_START_FRESH=0
+)sh";
+
 static const sennit::test::Scenarios kTable{
     // The ranks have one path each. The checkpoint "mesh" is in no rank's memory when two of them leave.
     {.name = "leavers_take_closed_checkpoint", .cases = {"closed", "unread"}, .seconds = 10, .script = R"sh(
@@ -135,6 +148,32 @@ static const sennit::test::Scenarios kTable{
       on_machines 0 '' 9 flush; has 1 '^restored 8'
       on_machines 123 --keep-going; has 0 ^restored; has + SENNIT_MAY_LACK_DISKS
       on_machines 3210 ''; has + '^restored 9'; has 0 '^restored 8'
+    )sh"},
+    {.name = "heirs_notice_loses_leavers_token", .script = kTokens + R"sh(
+      LD_PRELOAD=$tmp/held.so SHRINK=1 begin 01 '' 0; control await 60 2 '^ready with 8'; rm started.*
+      netlab on 1 kill -USR1 $(pid_of 1); control within 60 test -e token-is-out
+      netlab on 0 kill -USR1 $(pid_of 0); touch resume; wait
+      on_machines 01 --keep-going; has 2 '^restored 8'
+    )sh"},
+    // The spare leaves with one of two tokens. The member restores while that is on neither disk.
+    {.name = "restore_misses_moving_token", .script = kTokens + R"sh(
+      ln -s own/a night
+      for host in 0 1; do
+        LD_PRELOAD=$tmp/held.so netlab on $host timeout 150 $sennit run --name late -n 2 --start-with 1 --nodes 2 --node-rank $host --begin \
+          --notice USR1 --root h0:7000 -- sh -c "echo pid $host \$\$; exec $python $here/restores_when_told.py" &
+      done >$log 2>&1
+      order=01; control within 60 test -e joined; control within 60 is_joining 1
+      netlab on 1 kill -USR1 $(pid_of 1); control within 60 test -e token-is-out
+      touch go; sleep 3; has 0 'missing disk'
+      touch resume; wait; has 1 ^restored
+    )sh"},
+    // Rank 1 has replaced another and has not restored, and nobody replaces rank 2. In turn, it inherits copies.
+    {.name = "empty_replacement_outstays_notice", .cases = {"together", "in_turn"}, .seconds = 15, .script = R"sh(
+      SENNIT_INTERFACE=lo $sennit run -n 3 --restart 1 --notice USR1 -- $python $here/empty_replacement.py >$log 2>&1 &
+      control await 60 2 ^recovers
+      [[ $1 == together ]] || { kill -USR1 $(pid_of 0); control await 60 1 ^left; }
+      kill -USR1 $!; must await 60 2 ^left
+      wait $!; is $? 75
     )sh"},
     // Some of four machines write a version. In the next job any are spares, and any leave at once with their disks.
     {.name = "chained_leavers", .cases = {"1", "2"}, .script = kHeirs + R"sh(
