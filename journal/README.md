@@ -165,6 +165,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
 - [ways-of-leaving.md](ways-of-leaving.md): what a closed region and a destroyed job tell the others.
 - [leavers-evidence.md](leavers-evidence.md): a machine leaves only once a restore has been rehearsed without it.
+- [chained-jobs.md](chained-jobs.md): what chains of real jobs found, with every fault of disks and machines drawn together.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
