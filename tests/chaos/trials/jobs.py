@@ -30,6 +30,7 @@ class Job(Lab):
         super().__init__(folder, seed, hosts, FOLDER=folder, **options)
         self.command = ["-n", hosts * per_host, "--nodes", hosts, "--root", "h0:7000", *flags, "--", *command]
         self.launchers, self.truth["stuck"] = {}, False
+        self.orphans: list[tuple[list[str], set[str]]] = []  # Each kill's victims, and the logs that may yet join them.
         if tapped:
             self.tap()
             time.sleep(1)
@@ -107,7 +108,13 @@ class Job(Lab):
             self.launchers[host].wait()
         # A rank that was restarted at the last moment ends with its launcher, and may open its log only now.
         orphans = {name for host in hosts for name in self.processes_below(self.holder(host), host).values()}
-        fault["lives"] += (orphans | self.logs(hosts)) - earlier
+        fault["lives"] += (logs := self.logs(hosts)) - earlier
+        self.orphans.append((fault["lives"], orphans - logs))
+
+    def finish(self) -> None:
+        super().finish()
+        for lives, names in self.orphans:
+            lives += (name for name in names if os.path.exists(f"{self.folder}/{name}"))
 
     def lose_machines(self, hosts, seconds, mute=False):
         self.kill_machines(hosts, mute)
