@@ -69,7 +69,8 @@ def run_steps(trainer, state, fatal_step=None):
 
 
 def train(state):
-    assert torch.equal(run_steps(own, state, fatal_step), run_steps(fresh := Trainer(), state_of(fresh)))
+    trainer = state.first.trainer if loop == "holder" else own
+    assert torch.equal(run_steps(trainer, state, fatal_step), run_steps(fresh := Trainer(), state_of(fresh)))
     return f"ok {dist.get_rank()} of {dist.get_world_size()}\n"
 
 
