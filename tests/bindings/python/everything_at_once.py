@@ -14,12 +14,14 @@ import gc
 import math
 import random
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
@@ -330,8 +332,18 @@ def monitor():
         gc.collect(draw.choice((0,) * 10 + (1,) * 10 + (2,)))
 
 
+def lasting_address() -> str:
+    """One whose port the kernel gives to no other program between two lives, as it might one that it had chosen."""
+    host = endpoint.address.rpartition(":")[0]
+    first_chosen = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    while True:
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as trial:
+            trial.bind(("", random.SystemRandom().randrange(1024, first_chosen)))
+            return f"{host}:{trial.getsockname()[1]}"
+
+
 def run_senders(first):
-    address = ""
+    address = lasting_address()
     for life in range(first, lives, 2):
         command = [sys.executable, *sys.argv, str(life), endpoint.address, address if restarts else "", file.name]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as sender:
