@@ -158,7 +158,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.
 - [encryption-by-default.md](encryption-by-default.md): why packets are encrypted by default, and what that costs.
 - [no-key-in-the-clear.md](no-key-in-the-clear.md): what each launcher does with the key, and why `encrypt` has two states.
-- [limits.md](limits.md): ten limits that no fix can end, each with its proof.
+- [limits.md](limits.md): twelve limits that no fix can end, each with its proof.
 - [encrypted-twins.md](encrypted-twins.md): tests in both modes, and which planted faults each of them catches.
 - [owners.md](owners.md): each mechanism owns its state, and is handed only what it needs.
 - [layout.md](layout.md): ten folders, what a user builds, and the lines before and after.

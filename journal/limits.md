@@ -1,4 +1,4 @@
-# Ten limits, and why no fix ends them
+# Twelve limits, and why no fix ends them
 
 Ten entries of the known issues were not bugs that a developer could end. For six, two runs that need different answers look the same to any system. Four happen equally without Sennit.
 An independent study of 9eaccee6, made by a model, sorted them out, and ran the four without Sennit. Each is now one sentence of the manual, and its scenario tests what is safe. Another entry may join them only with a proof that somebody else has checked.
@@ -88,7 +88,19 @@ gfortran 12.2 gives a program's own procedure a copy of a component such as `cel
 
 `fortran_hides_what_argument_is` shows the copy, the refusal and the whole scalar.
 
+## A stale disk of an earlier release
+
+A job of formats 1 to 3 on two machines leaves every part on each disk, and nothing that counts the disks. A later job goes on without one of them. That disk then has the same bytes as a shared folder, or a lone machine's, whose version is the latest.
+A job that has only this disk must restore in the second case, since what users have stored must open, and so restores in both. It is refused where it can see a difference: if no more than half of its disks have the files. `old_version_needs_most_disks` shows both.
+
+## A folder that the job has not named
+
+A machine leaves on notice before any member has made a checkpoint with some folder. Until then the job has made the same calls as one that will never use it, whose leaver must succeed. The files cannot be searched for, since any folder of the disk may hold another job's.
+A later restore without them is an error, since it finds no version, too few disks or a lost part. `job_without_disks_finds_nothing_saved` and `untold_name_passes_for_new` show that. Only `may_start_fresh` or `may_lack_disks` lets it go on.
+
 ## The check of these proofs
+
+The last two were added later. Each was written by one model, whose argument a second model has checked. The rest of this section concerns the first ten.
 
 A second model, which had written none of them, checked all ten. No person has. It found each limit in one sentence of the manual, on the page of the call or option concerned. It reran only the scenarios of lent memory and of gfortran.
 

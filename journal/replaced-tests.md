@@ -455,3 +455,25 @@ The same model read the differences of these tests.
 | `survive_setup_reads_stale_shared_value` | Weaker, as above. A fresh program that kept its best loss in a global dictionary showed the same wrong answer. |
 
 Of 16 fresh programs with a kill, 12 kept every bit, and one was refused for a scheduler that `State` lacked. Three differed with no error: that dictionary, [a stream that reads its position in `__iter__`](one-path.md), and one that read a scheduler's `last_epoch` before the loop. A job that grew counted each sample once.
+
+## Tests that changed with the rules on disks, leavers and endings
+
+A model that had written none of these changes read their differences from 9eaccee6. No person has.
+
+| tests | verdict |
+|---|---|
+| The harnesses' `SENNIT_MAY_START_FRESH`, and the scenarios' `SENNIT_MAY_GROW` and `SENNIT_MAY_SHRINK` | As strict, since the words give the old behaviour and the assertions are unchanged. They do hide a needless demand for a word. `ordinary_jobs_need_no_word` is new for that, and `chained_jobs` without teams now drops the first word once it has saved. |
+| `SENNIT_MAY_LACK_DISKS` in five `OnDisk` tests, the rows with `kLacksDisks` and the other named scenarios | As strict. Each drops half of its disks or more on purpose, and still demands the same version or refusal. |
+| `chained_jobs` and `chained_jobs_with_early_faults` | Weaker. They accepted a refused restore or flush whenever a fault took any disk with a token, even without teams. They now count the tokens that remain, and without teams accept no failed flush. After a power cut with teams the looser test remains. |
+| `checkpoint_size_overflows_heap` | Its two lying cases passed only because the opening had another size. The size is mended, and they forbid that reason. |
+| Statuses of 0 that became exactly 75 | As strict. |
+| `machine_on_notice_takes_its_teams_disk` and `chained_leavers`, which accept 0 or 75 | Sound, since notices arrive in turn. The first demands one 75, and both demand the next job's restore. |
+| `leaver_forgets_spares_after_leader_dies` | Stricter. It demands the files whatever the status. |
+| `later_spare_is_never_told`, `early_failure_gives_older_version` and `lost_lender_calls_version_lost` | As strict. They name the new refusal, and still forbid a restore. |
+| `spares_on_notice_take_only_version`, `leavers_take_half_committed_parts`, `further_teams_are_not_restored`, `own_folder_counts_as_foreign`, the bequest's unit test and the simulator's litter | As strict. Only their fixtures follow the new files. |
+| The simulator's power cuts | Broader. Two in five runs with own disks now have absent machines in place of damage, and the other runs are judged as before. |
+
+The same model then replaced `new_name_needs_no_word` and `new_team_needs_no_word` by tests of the opposite rule, and let `further_teams_are_not_restored` remove the signs of the checkpoints that it renames or removes. Nobody else has checked those.
+
+`dying_rank_gives_survivors_bad_key` once recovered and then did not finish in its 40 s, beside other tests. That was very probably starvation. Of 300 further runs none took over 5.2 s. On one core with two busy loops, two runs gave the same log and finished after 43 s.
+With four loops, the stacks showed ranks yielding their core within the program's reads, and none in `finish`.

@@ -27,8 +27,8 @@ so many of the old tokens that the rest are no quorum. A leaver moves its tokens
 | A leaver only marks its disk as stale. | If most machines leave, as a spot market makes them, the rest would have no quorum. The tokens move instead. |
 | Count the spares' disks too. | A job that was run again without its spares would need a word. |
 
-A new name or team in an old folder must need no word, since the user cannot know at which launch it will first save. It is taken for new if the job has restored another checkpoint from that folder, or another team has a version there, and
-no disk has its *sign*. Every roll copies all signs to its own disks. Without that, a checkpoint that stayed closed while the machines changed would look new.
+At first a new name or team in an old folder needed no word if no disk had its *sign*. [That guess was wrong](bugs/untold_team_passes_for_new.md), so each needs its own, for which a team may give `teams_redo_lost_work`.
+A sign now refuses `may_start_fresh` alone, which protects a checkpoint that always gives it. Every roll copies all signs to its own disks, so they outlive the machines of a checkpoint that stays closed.
 
 The rule replaced two guesses in the survey: how many unreadable disks may be spared, and whether absent machines may have a later version.
 
@@ -48,7 +48,7 @@ Each search was complete, with one copy. Three disks and three rolls with a leav
 It showed two wrong guesses.
 
 1. **"A roll can say that its job had no version, so a later job with its quorum may begin without a word."** A first job may die after showing its roll on some disks, which then pass for an empty history although another has begun elsewhere.
-   Finding no version therefore always needs the word, unless the name is new.
+   Finding no version therefore always needs the word.
 2. **"A job's first roll need count only the rolls that it then sees."** The job may lose, between its restore and its first save, the only disk that showed some roll. A commit of that roll could later outrank its own. It now remembers how many its restore has counted.
 
 `sennit sim power-cuts` runs the shipped code, and now lets jobs lack machines. It found that a rival's tidying made a roll call blame the disk, and that a commit which a takeover had given up made it blame a rival.
@@ -57,7 +57,7 @@ It showed two wrong guesses.
 
 - A word that is given where it is not true does what it says. Two first jobs on different disks begin two histories, and a job that finds both is refused.
 - A copy of a disk counts as that disk. If most disks are put back to an earlier state, a job restores that state, as from a backup.
-- A version of formats 1 to 3 has no roll. It is restored from any disks that hold all its parts, as before, unless one of them has seen a later roll. One of two own disks has the same files as a shared folder, so only refusing both would end that.
+- A version of formats 1 to 3 has no roll. It needs more than half of the job's own disks instead, which [cannot expose a stale disk that is alone](limits.md#a-stale-disk-of-an-earlier-release).
 - A power cut in the moment in which a leaver's tokens are on neither disk loses them. The next job may then need `may_lack_disks`.
 - A job that restores from the only disk of a roll, and loses that machine before its first save, needs `may_lack_disks` to flush. A later job on that disk would otherwise miss its work.
 - A job that only restores and flushes calls no roll, since it must not take the folder from a writer. A disk that it mends has no token.

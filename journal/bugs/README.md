@@ -7,7 +7,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
-| [untold_team_passes_for_new](untold_team_passes_for_new.md) | open | A team or a name that had been saved on other disks began afresh with no word |
+| [untold_team_passes_for_new](untold_team_passes_for_new.md) | fixed | A team or a name that had been saved on other disks began afresh with no word |
 | [unfinished_job_succeeds_after_notice](unfinished_job_succeeds_after_notice.md) | fixed | A job whose ranks all left on notice had the status of a finished one |
 | [run_restarts_rank_of_finished_job](run_restarts_rank_of_finished_job.md) | fixed | `sennit run` spent all its restarts on a job that had finished |
 

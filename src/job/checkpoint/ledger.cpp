@@ -150,16 +150,6 @@ void Ledger::note_shared(const std::string& named, bool is_shared) {
   is_shared ? void(shared_.insert(named)) : void(shared_.erase(named));
 }
 
-bool Ledger::is_admitted_to(const std::string& named) const {
-  const std::scoped_lock lock(mutex_);
-  return admitted_.contains(named);
-}
-
-void Ledger::note_admitted(const std::string& named) {
-  const std::scoped_lock lock(mutex_);
-  if (!named.empty()) admitted_.insert(named);
-}
-
 void Ledger::note_machine(std::uint32_t rank, std::uint32_t machine) {
   const std::scoped_lock lock(mutex_);
   if (rank >= machines_.size()) machines_.resize(rank + 1);

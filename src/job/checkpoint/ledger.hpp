@@ -92,10 +92,6 @@ class Ledger {
   bool is_shared(const std::string& named) const;
   void note_shared(const std::string& named, bool is_shared);
 
-  /// Whether the job has restored a checkpoint from this folder, or has been allowed to begin one there.
-  bool is_admitted_to(const std::string& named) const;
-  void note_admitted(const std::string& named);
-
   /// The job notes each rank's `MachineId` here, for the placement of copies.
   void note_machine(std::uint32_t rank, std::uint32_t machine);
   std::uint32_t machine_id_of(std::uint32_t rank) const;
@@ -126,7 +122,7 @@ class Ledger {
   std::map<std::uint64_t, const Store*> stores_;  ///< Those that claims have attached.
   std::map<ParcelLabel, Parcel> parcels_;
   std::set<NamedFolder> folders_;
-  std::set<std::string> admitted_, shared_;
+  std::set<std::string> shared_;
   std::vector<std::uint32_t> machines_;
   std::function<void(const SavedNames&)> keep_;
   SavedNames kept_;  ///< What `keep_` was last called with.

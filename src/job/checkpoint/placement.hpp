@@ -34,6 +34,7 @@ class Placement {
   std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }
   int machines() const { return machines_; }
   int copies() const { return copies_; }
+  std::uint32_t machine_of(Rank rank) const { return machine_of_[rank]; }
   bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
   Protection protection() const;
   const std::vector<int>& leaving() const { return leaving_; }

@@ -76,6 +76,7 @@ bool all_see(sennit::Job& job, const char* file) {
 /// Returns whether the work is done. If not, the job is being resized.
 bool work(sennit::Job& job, Logged& state, sennit::CheckpointOptions options, u64 visits) try {
   options.name = "side";
+  options.may_start_fresh = true;  // Any job may be the first to save it.
   for (std::optional<int> line;; usleep(100'000)) {
     const u64 stamp = Logged::visit = job.world().all_reduce(now(), sennit::ReduceOp::max);
     const bool resizes = job.should_resize(), stops = all_see(job, "stop");

@@ -118,7 +118,10 @@ def survive(
     # `Resizing` refuses another size itself, by the names of this function's arguments.
     allowed = dict(may_start_fresh=may_start_fresh, may_lack_disks=may_lack_disks, may_grow=True, may_shrink=True)
     checkpoint_named = functools.partial(Checkpoint, job, copies, folder=folder, **allowed)
-    checkpoints = checkpoint_named(name="sennit.torch"), checkpoint_named(name="sennit.torch.beginning")
+    checkpoints = (
+        checkpoint_named(name="sennit.torch"),
+        checkpoint_named(name="sennit.torch.beginning", may_start_fresh=True),  # Earlier releases wrote none.
+    )
     first_state = FirstState(job, state, allow_pickle)
     resizing, roll_call = Resizing(job, grow_to, wait_for_replacements is not None), RollCall(joined)
     while True:

@@ -9,7 +9,7 @@ namespace {
 
 /// For a job that has no right to list the user's folder. Each team up to the first that has no folder is assumed.
 std::vector<std::string> guess_names_beside(ReadableFiles& files, const Folder& folder) {
-  std::vector<std::string> names{sign_of_checkpoint(folder.named, folder.path).filename()};
+  std::vector<std::string> names;
   if (!folder.teams) return names;
   for (std::uint64_t team = 1;
        team < folder.teams->count || !files.list(folder.named / folder_name_of_team(team)).empty(); ++team)

@@ -24,7 +24,7 @@ class Survey final : public DiskSteps {
   bool has_bare_sign() const { return first_vote_.has_bare_sign != 0; }
   /// Whether a record may exist, and none could be read.
   bool lacks_record() const { return !has_record() && record_vote_.failure != 0; }
-  /// Whether a disk has, or may have, this checkpoint's sign.
+  /// Whether a disk has this checkpoint's sign.
   bool has_sign() const { return first_vote_.has_sign != 0; }
   /// Whether another team has a version of this checkpoint.
   bool has_other_team() const { return first_vote_.other_teams != 0; }

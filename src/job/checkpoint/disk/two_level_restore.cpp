@@ -21,7 +21,6 @@ TwoLevelRestore::TwoLevelRestore(Site site, Store& store, NamedBuffers buffers)
 void TwoLevelRestore::survey(Step next) { after_all_of(survey_.emplace(site_), std::move(next)); }
 
 void TwoLevelRestore::try_memory() {
-  if (site_.folder.is_admitted != 0) store_.ledger().note_admitted(site_.folder.named);  // For a replacement.
   after_all_of(from_memory_, [this] {
     const std::optional<Error>& refusal = from_memory_.refusal();
     if (refusal ? refusal->code() == Errc::data_lost : !from_memory_.restored()) {

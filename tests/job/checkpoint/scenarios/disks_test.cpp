@@ -505,7 +505,7 @@ static const sennit::test::Scenarios kTable{
       has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*folder team-2 '
       must diff -r a before
       logged job 40 -n 1 -- $python $here/on_disks.py a 0; has 1 'restored 9'
-      for each in before/{,team-?/}checkpoint; do mv $each $each-mesh; done
+      for each in before/{,team-?/}checkpoint; do mv $each $each-mesh; done; rm before/saved-*
       logged job 40 -n 2 -- $python $here/on_disks.py before 00 teams 1 flush; has 2 'restored nothing'
       mv a/team-2 away
       logged job 40 -n 2 -- $python $here/on_disks.py a 00 teams; has 2 'restored 9'
@@ -517,7 +517,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 01 '' teams; control has 2 'restored 9'
       for host in 0 1; do mv disk$host/a/team-1 kept$host; done; rm disk1/a/team-1.format-1
       on_machines 01 --keep-going teams; has 0 'in team 1'; has 1 'DataLost.*team-1.format-1'
-      mv kept0 disk0/a/team-1; mv disk0/a/team-1/checkpoint{,-mesh}
+      mv kept0 disk0/a/team-1; mv disk0/a/team-1/checkpoint{,-mesh}; rm disk?/a/saved-*
       on_machines 01 '' teams; has 1 'restored nothing in team 1'; has 1 'restored 9 in team 0'
       rm -r disk?/a/checkpoint
       on_machines 01 --keep-going teams; has 0 'in team 0'; has 1 'DataLost.*team-0.format-1'

@@ -18,7 +18,7 @@ if "late" in words and os.environ["SENNIT_JOB_RANK"] == "1":
     time.sleep(8)
 while "after_restore" in words and os.environ["SENNIT_JOB_RANK"] == "1" and not os.path.exists("restored"):
     time.sleep(0.05)
-job = sennit.join(survive=True, team_size=int("teams" in words))
+job = sennit.join(survive=True, team_size=int("teams" in words), teams_redo_lost_work="redo" in words)
 checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", disks[int(os.environ["SENNIT_JOB_RANK"])]))
 
 

@@ -18,26 +18,39 @@ static const sennit::test::Scenarios kWordsTable{
       logged job 40 -n 2 -- bash -c 'SENNIT_MAY_START_FRESH=$SENNIT_JOB_RANK exec $python $here/words.py 22 a:restore'
       has 2 'gave 0'
     )sh"},
-    {.name = "new_name_needs_no_word", .script = kWordless + R"sh(
+    {.name = "new_name_needs_its_own_word", .script = kWordless + R"sh(
       run 01 a:may_start_fresh a:save a:flush
-      run 01 b:restore; has 2 'failed.*SENNIT_MAY_START_FRESH'
-      run 01 a:restore b:restore b:save b:flush; has 2 'b:restore gave 0'; has 2 'b:flush gave 1'
+      run 01 a:restore b:restore; has 2 'b:restore failed.*SENNIT_MAY_START_FRESH'
+      run 01 a:restore b:may_start_fresh b:restore b:save b:flush; has 2 'b:restore gave 0'; has 2 'b:flush gave 1'
       # Only `a` moves to other disks, and takes the sign of `b` along.
       run 0123 a:restore a:save a:flush; control has 4 'flush gave 2'
       SENNIT_MAY_LACK_DISKS=1 run 23 a:restore a:save a:flush; rm -r m0 m1
-      SENNIT_MAY_LACK_DISKS=1 run 23 a:restore b:restore c:restore
+      SENNIT_MAY_START_FRESH=1 run 23 a:restore b:restore c:restore
       has 2 'b:restore failed.*though one was saved there'; has 2 'c:restore gave 0'
+      must rm $(grep -oP 'the empty file \K\S+' $log)
+      run 23 b:may_start_fresh b:restore; has 2 'b:restore gave 0'
     )sh"},
-    {.name = "new_team_needs_no_word", .script = R"sh(
+    {.name = "new_team_needs_a_word", .script = R"sh(
       control job 40 -n 2 -- $python $here/on_disks.py a 00 teams 9 flush; unset SENNIT_MAY_START_FRESH
-      logged must job 40 -n 3 -- $python $here/on_disks.py a 000 teams 10 flush
+      logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000 teams
+      has 0 'in team 2'; has 1 'team-2/checkpoint.*SENNIT_MAY_START_FRESH=1'
+      logged must job 40 -n 3 -- $python $here/on_disks.py a 000 teams redo 10 flush
       has 2 'restored 9'; has 1 'restored nothing in team 2'
       rm -r a/team-2 a/team-2.format-1
-      logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000 teams
+      logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000 teams redo
       has 0 'in team 2'; has 1 'though one was saved there'
+      logged job 40 -n 2 --keep-going -- $python $here/on_disks.py b 00 teams redo; has 0 ^restored
+    )sh"},
+    // Each disk of the sample has all parts. The others, m2 and m3, are empty.
+    {.name = "old_version_needs_most_disks", .script = kWordless + R"sh(
+      for disk in 0 1; do cp -r $here/../samples/format-1-own-disks/$disk m$disk; done
+      on_disks() { logged job 40 -n ${#1} --keep-going -- $python $here/on_disks.py m@ $1; }
+      for disks in 0 01 012; do on_disks $disks; has + 'restored 9'; done
+      for disks in 02 0002 0123; do on_disks $disks; has 0 ^restored; has + 'earlier release.*SENNIT_MAY_LACK_DISKS=1'; done
+      SENNIT_MAY_LACK_DISKS=1 on_disks 02; has 2 'restored 9'
     )sh"},
     // The second team saves for the first time once the first has lost its machine, which the next job has again.
-    {.name = "untold_team_passes_for_new", .open = "The second team begins afresh", .script = kOwnDisks + R"sh(
+    {.name = "untold_team_passes_for_new", .script = kOwnDisks + R"sh(
       trial() {
         rm -rf disk?/a
         SENNIT_MAY_START_FRESH=1 on_machines 01 --keep-going teams $1 9 flush; unset SENNIT_MAY_START_FRESH
@@ -48,11 +61,11 @@ static const sennit::test::Scenarios kWordsTable{
       trial outlive_first_team
     )sh"},
     // The checkpoint `b` is first saved once the job has lost most of the disks that count for `a`.
-    {.name = "untold_name_passes_for_new", .open = "The checkpoint begins afresh", .script = kWordless + R"sh(
+    {.name = "untold_name_passes_for_new", .script = kWordless + R"sh(
       trial() {
         rm -rf m?
-        run 0012 a:may_start_fresh a:save a:flush $1 b:save b:flush; control has + 'b:flush gave 1'
-        run 12 a:restore b:restore; has 2 'a:restore gave 1'; has 0 'b:restore gave 0'
+        run 0012 a:may_start_fresh b:may_start_fresh a:save a:flush $1 b:save b:flush; control has + 'b:flush gave 1'
+        run 12 a:restore b:restore; has 2 'a:restore gave 1'; has 0 'b:restore gave 0'; has 2 'b:restore (gave 1|failed)'
       }
       control trial
       trial crash:12
