@@ -452,9 +452,19 @@ The same model read the differences of these tests.
 | The tests of `survive` that now demand a refusal | As strict: each names the message, and nearly all also keep every bit with the remedy. No test that allowed either outcome is left among them. |
 | `MethodsOfTrain`, `NewModules`, and the deleted scenarios | What they restored is now refused on the first run, and that is tested. |
 | `old_epoch_folder_does_not_resume` | The round that it no longer counts was the made-up one. The weights are compared as before. |
-| `survive_setup_reads_stale_shared_value` | Weaker, as above. A fresh program that kept its best loss in a global dictionary showed the same wrong answer. |
+| `survive_setup_reads_stale_shared_value` | It was weaker, as above. A fresh program that kept its best loss in a global dictionary showed the same wrong answer, and is now refused. |
+| `trial.py` and `random_kills.py`, which look for a lost commit later | As strict for every call that reaches its loop. |
 
-Of 16 fresh programs with a kill, 12 kept every bit, and one was refused for a scheduler that `State` lacked. Three differed with no error: that dictionary, [a stream that reads its position in `__iter__`](one-path.md), and one that read a scheduler's `last_epoch` before the loop. A job that grew counted each sample once.
+Of 16 fresh programs with a kill, 12 kept every bit, and one was refused for a scheduler that `State` lacked. Three differed with no error: that dictionary, [a stream that reads its position in `__iter__`](one-path.md), and one that read a scheduler's `last_epoch` before the loop. The first two are now refused. The third carries the scheduler's first position through its rounds in a variable that `State` lacks, and still differs. A job that grew counted each sample once.
+
+## The victims of a killed machine, and two errors of `sennit mpirun`
+
+The same model checked these.
+
+| tests | verdict |
+|---|---|
+| `kill_machines` of the chaos check | A rank that the dying launcher had restarted opened its log after the kill, and passed for one that ended without a cause. It now counts as a victim, which is right. But so did every process of the host that has no log, which let the kill of a spare's machine excuse the end of a team's epoch. **Put back:** only those that write a log count. |
+| `local_error_is_named`, `error_names_tcp` | Stricter. Each keeps its run and its text, and gains one with a key file. Only their expected times have changed, which are no limits. |
 
 ## Tests that changed with the rules on disks, leavers and endings
 
