@@ -1,39 +1,23 @@
 #include "wire/cipher.hpp"
 
-#include "wire/session_packet.hpp"
-
 namespace sennit::wire {
 
-Cipher::Cipher(const Secret& job_key) : job_key_(job_key) {
-  for (CachedKey& cached : cache_) cached.gcm = AesGcm::make();
-}
+Cipher::Cipher(const Secret& job_key) : job_key_(job_key) {}
 
-AesGcm& Cipher::keyed(const KeyName& name) {
+const PacketKey& Cipher::keyed(const KeyName& name) {
   // The low bits of a nonce are a peer's index, and the high ones are random.
   CachedKey& cached = cache_[((name.sender_nonce + 3 * name.receiver_nonce) >> 32) % cache_.size()];
-  if (cached.name != name) [[unlikely]] {
-    cached.gcm->set_key(job_key_.sign("sennit packet key 1", {bytes_of(name)}));
-    cached.name = name;
-  }
-  return *cached.gcm;
+  if (cached.name != name) cached = {name, PacketKey(job_key_, name)};
+  return cached.key;
 }
 
 void Cipher::encrypt(const KeyName& name, std::uint64_t number, Bytes packet, const std::byte* body) {
   reserve_up_to(number + 1);
-  store(packet.data(), std::uint32_t{0});  // The tag does the checksum's work.
-  const Bytes text = packet.subspan(Header::kBytes, packet.size() - Header::kBytes - kTrailerBytes);
-  const AesGcm::Tag tag = keyed(name).encrypt(number, packet.first<Header::kBytes>(),
-                                              {body != nullptr ? body : text.data(), text.size()}, text.data());
-  store(packet.last(kTrailerBytes).data(), number);
-  store(packet.last(sizeof tag).data(), tag);
+  keyed(name).seal(packet, number, body);
 }
 
 std::optional<std::uint64_t> Cipher::decrypt(const KeyName& name, Bytes packet) {
-  if (packet.size() < Header::kBytes + kTrailerBytes) return std::nullopt;
-  const std::uint64_t number = number_of(packet);
-  const auto tag = load<AesGcm::Tag>(packet.last(sizeof(AesGcm::Tag)).data());
-  const Bytes text = packet.subspan(Header::kBytes, packet.size() - Header::kBytes - kTrailerBytes);
-  return keyed(name).decrypt(number, packet.first<Header::kBytes>(), text, tag) ? std::optional(number) : std::nullopt;
+  return keyed(name).open(packet) ? std::optional(number_of(packet)) : std::nullopt;
 }
 
 }  // namespace sennit::wire

@@ -13,19 +13,9 @@
 #include <optional>
 
 #include "base/secret.hpp"
-#include "wire/aes_gcm/aes_gcm.hpp"
+#include "wire/packet_key.hpp"
 
 namespace sennit::wire {
-
-/// Names one direction of one session.
-struct KeyName {
-  std::uint64_t sender_nonce = 0;
-  std::uint64_t receiver_nonce = 0;
-  std::uint64_t sender_incarnation = 0;
-  std::uint64_t receiver_incarnation = 0;
-
-  bool operator==(const KeyName&) const = default;
-};
 
 class Cipher {
  public:
@@ -48,10 +38,10 @@ class Cipher {
   /// Expanded keys for 8,000 peers would take megabytes, so they are cached, and derived again after a miss.
   struct CachedKey {
     std::optional<KeyName> name;
-    std::unique_ptr<AesGcm> gcm;
+    PacketKey key;
   };
 
-  AesGcm& keyed(const KeyName& name);
+  const PacketKey& keyed(const KeyName& name);
 
   Secret job_key_;
   std::array<CachedKey, 64> cache_;

@@ -12,6 +12,7 @@ using Data = std::vector<std::byte>;
 class AesGcmImplementation : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
+    draw_key_and_header();
     if (!tested) GTEST_SKIP() << "ipsec-mb is not installed";
   }
   void draw(Bytes bytes) {
@@ -21,14 +22,13 @@ class AesGcmImplementation : public testing::TestWithParam<std::string> {
     AesGcm::Key key;
     draw(key);
     draw(header);
-    tested->set_key(key);
-    reference->set_key(key);
+    tested = GetParam() == "openssl" ? AesGcm::make_openssl(key) : AesGcm::make_ipsec_mb(key);
+    reference = AesGcm::make_openssl(key);
   }
 
   Random random{1};
   std::array<std::byte, AesGcm::Associated::extent> header{};
-  const std::unique_ptr<AesGcm> tested = GetParam() == "openssl" ? AesGcm::make_openssl() : AesGcm::make_ipsec_mb();
-  const std::unique_ptr<AesGcm> reference = AesGcm::make_openssl();
+  std::unique_ptr<AesGcm> tested, reference;
 };
 
 TEST_P(AesGcmImplementation, AgreesWithOpenSslAtEverySizeAndWritesNothingBeyond) {

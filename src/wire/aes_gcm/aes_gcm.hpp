@@ -1,4 +1,4 @@
-// AES-256-GCM (NIST SP 800-38D) under one key, for messages the size of a packet.
+// AES-256-GCM (NIST SP 800-38D) under one key, for messages the size of a packet. Any threads may use it at once.
 //
 // The work is done by ipsec-mb where that is installed, because it is several times as fast on a packet as OpenSSL 3.0
 // (journal/encryption.md). Elsewhere OpenSSL does it. Both give the same bytes.
@@ -20,19 +20,18 @@ class AesGcm {
   /// The packet's header, which is authenticated but not encrypted.
   using Associated = std::span<const std::byte, 26>;
 
-  /// Makes the faster of the two implementations that is available. Call `set_key` before using it.
-  static std::unique_ptr<AesGcm> make();
+  /// Makes the faster of the two implementations that is available.
+  static std::unique_ptr<AesGcm> make(const Key& key);
   /// Makes the implementation that uses ipsec-mb. Null if that library is missing, or was when Sennit was built.
-  static std::unique_ptr<AesGcm> make_ipsec_mb();
-  static std::unique_ptr<AesGcm> make_openssl();
+  static std::unique_ptr<AesGcm> make_ipsec_mb(const Key& key);
+  static std::unique_ptr<AesGcm> make_openssl(const Key& key);
 
   virtual ~AesGcm() = default;
-  virtual void set_key(const Key& key) = 0;
   /// Encrypts `plain` to `to`, which is either the same place or does not overlap it, and returns the tag. The nonce is
   /// `number` and four zero bytes. Each byte is read once, so the tag is right even if the source is changing.
-  virtual Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) = 0;
+  virtual Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) const = 0;
   /// Decrypts in place. Returns false, leaving garbage, unless the tag is right.
-  virtual bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) = 0;
+  virtual bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) const = 0;
 
  protected:
   static std::array<std::byte, 12> nonce_of(std::uint64_t number) {

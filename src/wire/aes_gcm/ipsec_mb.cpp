@@ -42,14 +42,14 @@ Functions load_functions() {
 
 class IpsecMbGcm final : public AesGcm {
  public:
-  explicit IpsecMbGcm(const Functions& functions) : functions_(functions) {}
+  IpsecMbGcm(const Functions& functions, const Key& key) : functions_(functions) {
+    functions_.expand_key(key.data(), &key_);
+  }
   IpsecMbGcm(const IpsecMbGcm&) = delete;
   IpsecMbGcm& operator=(const IpsecMbGcm&) = delete;
   ~IpsecMbGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
 
-  void set_key(const Key& key) override { functions_.expand_key(key.data(), &key_); }
-
-  Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) override {
+  Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) const override {
     if (to != plain.data()) {
       std::memcpy(to, plain.data(), plain.size());  // The library does not promise to read each byte once.
       // The source of later packets arrives while this one is encrypted.
@@ -58,7 +58,7 @@ class IpsecMbGcm final : public AesGcm {
     return transform(functions_.encrypt, number, associated, {to, plain.size()});
   }
 
-  bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) override {
+  bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) const override {
     return CRYPTO_memcmp(transform(functions_.decrypt, number, associated, text).data(), tag.data(), sizeof tag) == 0;
   }
 
@@ -77,15 +77,15 @@ class IpsecMbGcm final : public AesGcm {
 
 }  // namespace
 
-std::unique_ptr<AesGcm> AesGcm::make_ipsec_mb() {
+std::unique_ptr<AesGcm> AesGcm::make_ipsec_mb(const Key& key) {
   static const Functions functions = load_functions();
-  return functions.encrypt != nullptr ? std::make_unique<IpsecMbGcm>(functions) : nullptr;
+  return functions.encrypt != nullptr ? std::make_unique<IpsecMbGcm>(functions, key) : nullptr;
 }
 
 }  // namespace sennit::wire
 
 #else
 
-std::unique_ptr<sennit::wire::AesGcm> sennit::wire::AesGcm::make_ipsec_mb() { return nullptr; }
+std::unique_ptr<sennit::wire::AesGcm> sennit::wire::AesGcm::make_ipsec_mb(const Key&) { return nullptr; }
 
 #endif
