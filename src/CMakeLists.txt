@@ -9,7 +9,8 @@ target_include_directories(sennit_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
 # The loops that combine arrays are vectorised by a pragma. It needs no OpenMP library.
 set_source_files_properties(job/collectives/combine.cpp PROPERTIES COMPILE_OPTIONS -fopenmp-simd)
 # These define macros for the headers that they include.
-set_source_files_properties(base/secret.cpp wire/crc32c/avx512.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(base/secret.cpp wire/crc32c/avx512.cpp wire/aegis/aes_ni.cpp wire/aegis/arm64.cpp
+                            wire/aegis/avx2.cpp wire/aegis/avx512.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 include(${PROJECT_SOURCE_DIR}/packaging/cmake/WholeProgram.cmake)
 
 # The library with its insides showing, for the simulator, the tools and the unit tests.

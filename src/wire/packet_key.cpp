@@ -1,7 +1,5 @@
 #include "wire/packet_key.hpp"
 
-#include <openssl/crypto.h>
-
 #include <algorithm>
 
 #include "base/assert.hpp"
@@ -11,6 +9,7 @@ namespace sennit::wire {
 namespace {
 
 constexpr std::size_t kSealedOverheadBytes = Header::kBytes + PacketKey::kTrailerBytes;
+static_assert(PacketKey::kTrailerBytes == Aegis::kNumberBytes + Aegis::kTagBytes);
 
 Bytes sealed_body(Bytes packet) { return packet.subspan(Header::kBytes, packet.size() - kSealedOverheadBytes); }
 std::byte* tag_of(Bytes packet) { return packet.last(sizeof(AesGcm::Tag)).data(); }
@@ -18,37 +17,52 @@ std::byte* tag_of(Bytes packet) { return packet.last(sizeof(AesGcm::Tag)).data()
 }  // namespace
 
 PacketKey::PacketKey(const Secret& job_key, const KeyName& name) {
-  Digest key = job_key.sign("sennit packet key 1", {bytes_of(name)});
-  gcm_ = AesGcm::make(key);
-  OPENSSL_cleanse(key.data(), key.size());
+  const bool is_aegis = name.suite() == Suite::aegis_128l;
+  Digest key = job_key.sign(is_aegis ? "sennit aegis-128l key 1" : "sennit packet key 1", {bytes_of(name)});
+  if (is_aegis) {
+    SENNIT_ASSERT(!Aegis::available().empty());
+    aegis_ = &Aegis::available().front();
+    std::copy_n(key.begin(), aegis_key_.size(), aegis_key_.begin());
+  } else {
+    gcm_ = AesGcm::make(key);
+  }
+  explicit_bzero(key.data(), key.size());
 }
 
-void PacketKey::seal(PacketRun run, std::uint64_t first_number, const std::byte* bodies,
-                     std::size_t body_stride) const {
-  SENNIT_ASSERT(*this && run.packet_bytes >= kSealedOverheadBytes);
+void PacketKey::seal(PacketRun run, std::uint64_t first_number, std::span<const std::byte* const> bodies) const {
+  SENNIT_ASSERT(*this && run.packet_bytes >= kSealedOverheadBytes && (bodies.empty() || bodies.size() >= run.count));
+  for (std::size_t index = 0; index < run.count; ++index) {
+    store(run[index].data(), std::uint32_t{0});  // The tag does the checksum's work.
+    store(run[index].last(kTrailerBytes).data(), first_number + index);
+  }
+  if (aegis_ != nullptr) return aegis_->seal(aegis_key_, run, Header::kBytes, bodies.empty() ? nullptr : bodies.data());
   for (std::size_t index = 0; index < run.count; ++index) {
     const Bytes packet = run[index], body = sealed_body(packet);
-    store(packet.data(), std::uint32_t{0});  // The tag does the checksum's work.
-    store(packet.last(kTrailerBytes).data(), first_number + index);
-    const ConstBytes plain = bodies != nullptr ? ConstBytes(bodies + index * body_stride, body.size()) : body;
+    const ConstBytes plain = bodies.empty() ? body : ConstBytes(bodies[index], body.size());
     store(tag_of(packet), gcm_->encrypt(first_number + index, packet.first<Header::kBytes>(), plain, body.data()));
   }
 }
 
 std::size_t PacketKey::open(PacketRun run, std::span<bool> authentic) const {
   SENNIT_ASSERT(*this && authentic.size() >= run.count);
-  authentic = authentic.first(run.count);
   if (run.packet_bytes < kSealedOverheadBytes) {
-    std::ranges::fill(authentic, false);
+    std::fill_n(authentic.begin(), run.count, false);
     return 0;
   }
+  if (aegis_ != nullptr) aegis_->open(aegis_key_, run, Header::kBytes, authentic.data());
+  std::size_t accepted = 0;
   for (std::size_t index = 0; index < run.count; ++index) {
-    const Bytes packet = run[index];
-    authentic[index] = gcm_->decrypt(number_of(packet), packet.first<Header::kBytes>(), sealed_body(packet),
-                                     load<AesGcm::Tag>(tag_of(packet)));
-    if (!authentic[index]) std::ranges::fill(sealed_body(packet), std::byte{});
+    const Bytes packet = run[index], body = sealed_body(packet);
+    if (aegis_ == nullptr)
+      authentic[index] =
+          gcm_->decrypt(number_of(packet), packet.first<Header::kBytes>(), body, load<AesGcm::Tag>(tag_of(packet)));
+    if (authentic[index]) {
+      ++accepted;
+    } else {
+      std::ranges::fill(body, std::byte{});
+    }
   }
-  return std::ranges::count(authentic, true);
+  return accepted;
 }
 
 }  // namespace sennit::wire

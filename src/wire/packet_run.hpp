@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+
+#include "sennit/buffers.hpp"
+
+namespace sennit::wire {
+
+/// Packets of one size, at equal distances.
+struct PacketRun {
+  std::byte* first = nullptr;
+  std::size_t packet_bytes = 0;  ///< The size of each, with its header and trailer.
+  std::size_t count = 1;
+  std::size_t stride = packet_bytes;
+
+  Bytes operator[](std::size_t index) const { return {first + index * stride, packet_bytes}; }
+};
+
+}  // namespace sennit::wire
