@@ -58,12 +58,13 @@ compute_test() {
   local with_mpi=(libfabric=2.6 mpi4py python=3.11 numpy)
   conda openmpi openmpi=5.0 "${with_mpi[@]}"
   conda mpich mpich=5.0 "${with_mpi[@]}"
+  conda sodium libsodium=1.0
   conda torch pytorch-cpu=2.13 python=3.11 numpy
   ./test --show-only | grep -v "^ *Test *#"
   # Otherwise the first job would compile the adapter for this PyTorch, within its own time limits.
   PYTHONPATH=build/python "$TORCH_PYTHON" -m sennit.torch
 }
-try_test() { ./test --no-tests=error; }
+try_test() { LIBSODIUM=$environments/sodium/lib/libsodium.so ./test --no-tests=error; }
 
 compute_open() { compute_test; }
 try_open() { run_tests build -L open; }

@@ -1,9 +1,9 @@
-// Every width of AEGIS-128L that this processor can run, against the specification's vectors and against libsodium.
+// Every width of AEGIS-128L that this processor can run, against the specification's vectors and its text, and that
+// against libsodium.
 #include "wire/aegis/aegis.hpp"
 
 #include <dlfcn.h>
 #include <gtest/gtest.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,6 +11,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
+#include "wire/plain_aegis.hpp"
 
 namespace sennit::wire {
 namespace {
@@ -20,11 +21,12 @@ using Text = std::vector<std::byte>;
 constexpr std::size_t kAegisTrailerBytes = Aegis::kNumberBytes + Aegis::kTagBytes;
 /// A run of so many has a group of each width.
 constexpr std::size_t kEveryWidth = 4 + 2 + 1;
+constexpr std::size_t kLargestBody = 9000;
 
 Text unhex(const std::string& digits) {
   Text bytes(digits.size() / 2);
-  if (!bytes.empty())
-    OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), nullptr, digits.c_str(), 0);
+  for (std::size_t at = 0; at < bytes.size(); ++at)
+    bytes[at] = std::byte(std::stoi(digits.substr(2 * at, 2), nullptr, 16));
   return bytes;
 }
 
@@ -64,13 +66,19 @@ const PublishedVector kForgedVectors[] = {
     {"0001020304050607", "", "79d94593d8c2119d7e8fd9b8fc77", "6c04b3dba849b2701effbe32c7f0fab8"},
 };
 
-/// libsodium's `crypto_aead_aegis128l_encrypt_detached`, whose tag has 256 bits.
-using SodiumEncrypt = int (*)(void* cipher, void* tag, unsigned long long* tag_bytes, const void* plain,
-                              unsigned long long plain_bytes, const void* associated,
-                              unsigned long long associated_bytes, const void* unused, const void* nonce,
-                              const void* key);
+class RandomTexts : public testing::Test {
+ protected:
+  Text draw(std::size_t size) {
+    Text bytes(size);
+    for (std::byte& byte : bytes) byte = std::byte(random.next());
+    return bytes;
+  }
 
-class AegisCode : public testing::TestWithParam<std::size_t> {
+  Random random{1};
+};
+using AegisAgainstLibsodium = RandomTexts;
+
+class AegisCode : public RandomTexts, public testing::WithParamInterface<std::size_t> {
  protected:
   void SetUp() override {
     if (GetParam() >= Aegis::available().size()) GTEST_SKIP() << "this processor lacks the instructions";
@@ -83,13 +91,6 @@ class AegisCode : public testing::TestWithParam<std::size_t> {
     code().open(key, {packets.data(), packets.size() / kEveryWidth, kEveryWidth}, header_bytes, authentic.data());
     return authentic;
   }
-  Text draw(std::size_t size) {
-    Text bytes(size);
-    for (std::byte& byte : bytes) byte = std::byte(random.next());
-    return bytes;
-  }
-
-  Random random{1};
 };
 
 TEST_P(AegisCode, GivesTheSpecificationsVectorsInEveryLane) {
@@ -122,6 +123,69 @@ TEST_P(AegisCode, AFlippedBitFailsItsOwnPacketAndNoOther) {
     const std::array authentic = open(key, packets, kHeaderBytes);
     ASSERT_FALSE(authentic[bit / 8 / kPacketBytes]) << bit;
     ASSERT_EQ(std::ranges::count(authentic, false), 1) << bit;
+  }
+}
+
+// Each source ends with its allocation, as the last packet does, so the address sanitizer sees any access beyond.
+TEST_P(AegisCode, FollowsTheSpecificationAtEverySizeAndTouchesNothingElse) {
+  constexpr std::size_t kHeaderBytes = 26;
+  const Text pool = draw(2 * kLargestBody);
+  for (std::size_t size = 0; size <= kLargestBody; ++size) {
+    const auto key = load<Aegis::Key>(draw(16).data());
+    const std::size_t packet_bytes = kHeaderBytes + size + kAegisTrailerBytes, stride = packet_bytes + size % 3;
+    Text packets((kEveryWidth - 1) * stride + packet_bytes, std::byte{0x5a}), sealed = packets, opened = packets;
+    const PacketRun run{packets.data(), packet_bytes, kEveryWidth, stride};
+    std::array<Text, kEveryWidth> sources;
+    std::array<const std::byte*, kEveryWidth> bodies{};
+    for (std::size_t index = 0; index < kEveryWidth; ++index) {
+      const Text header = draw(kHeaderBytes);
+      const std::uint64_t number = random.next();
+      const ConstBytes plain = ConstBytes(pool).subspan(random.next() % kLargestBody, size);
+      const PlainAegis expected(key, number, header, plain);
+      const auto write = [&](Text& to, ConstBytes body, ConstBytes tag) {
+        auto at = to.begin() + static_cast<std::ptrdiff_t>(index * stride);
+        for (const ConstBytes part : {ConstBytes(header), body, ConstBytes(bytes_of(number)), tag})
+          at = std::copy(part.begin(), part.end(), at);
+      };
+      const bool in_place = random.chance(0.3);
+      sources[index] = Text(plain.begin(), plain.end());
+      bodies[index] = in_place ? &run[index][kHeaderBytes] : sources[index].data();
+      write(packets, in_place ? plain : ConstBytes(pool).first(size), {});
+      write(sealed, expected.cipher, expected.short_tag);
+      write(opened, plain, expected.short_tag);
+    }
+    code().seal(key, run, kHeaderBytes, bodies.data());
+    ASSERT_TRUE(packets == sealed) << size;
+    std::array<bool, kEveryWidth> authentic{};
+    code().open(key, run, kHeaderBytes, authentic.data());
+    ASSERT_TRUE(packets == opened && std::ranges::count(authentic, false) == 0) << size;
+  }
+}
+
+// libsodium has only the long tag, from which the short one cannot be had. So it vouches for the text and the final
+// state of `PlainAegis`, which vouches for every width.
+TEST_F(AegisAgainstLibsodium, TheSpecificationAsWeReadItGivesItsBytesAtEverySize) {
+  const char* path = std::getenv("LIBSODIUM");
+  if (path == nullptr) GTEST_SKIP() << "LIBSODIUM does not name a libsodium.so of 1.0.19 or later";
+  void* library = dlopen(path, RTLD_NOW);
+  ASSERT_NE(library, nullptr) << dlerror();
+  using Size = unsigned long long;
+  using Byte = unsigned char;
+  using Encrypt =
+      int (*)(Byte* cipher, Byte* tag, Size* tag_bytes, const Byte* plain, Size plain_bytes, const Byte* header,
+              Size header_bytes, const Byte* unused, const Byte* nonce, const Byte* key);
+  const auto encrypt = reinterpret_cast<Encrypt>(dlsym(library, "crypto_aead_aegis128l_encrypt_detached"));
+  ASSERT_NE(encrypt, nullptr);
+  ASSERT_GE(reinterpret_cast<int (*)()>(dlsym(library, "sodium_init"))(), 0);
+  const auto raw = [](auto& bytes) { return reinterpret_cast<Byte*>(bytes.data()); };
+  for (std::size_t size = 0; size <= kLargestBody; ++size) {
+    Text key = draw(16), header = draw(26), plain = draw(size), cipher(size), tag(32);
+    std::array<std::uint64_t, 2> nonce{random.next(), 0};
+    ASSERT_EQ(encrypt(raw(cipher), raw(tag), nullptr, raw(plain), size, raw(header), header.size(), nullptr, raw(nonce),
+                      raw(key)),
+              0);
+    const PlainAegis ours(load<Aegis::Key>(key.data()), nonce[0], header, plain);
+    ASSERT_TRUE(ours.cipher == cipher && std::ranges::equal(ours.long_tag, tag)) << size;
   }
 }
 
