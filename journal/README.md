@@ -155,7 +155,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [second-look.md](second-look.md): defects where two features meet, from two reviews.
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.
-- [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.
+- [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit gave up its own code for it.
+- [aegis.md](aegis.md): AEGIS-128L on several packets at once, its roof, and how a session's cipher is chosen.
 - [encryption-by-default.md](encryption-by-default.md): why packets are encrypted by default, and what that costs.
 - [no-key-in-the-clear.md](no-key-in-the-clear.md): what each launcher does with the key, and why `encrypt` has two states.
 - [limits.md](limits.md): ten limits that no fix can end, each with its proof.

@@ -1,5 +1,7 @@
 # Encryption in place of the copy and the checksum
 
+AES-GCM is no longer the default cipher: [aegis.md](aegis.md) says why, and reverses the decision below to have none of our own.
+
 **The problem.** With `SENNIT_ENCRYPT=1` the night on `clean` took 1.9 times as long. A rank encrypts and decrypts 750 KB in each step.
 OpenSSL 3.0 has no GCM for the vector AES instructions, its three calls for each packet cost 270 ns before the first byte, and
 the payload was copied into the packet first.

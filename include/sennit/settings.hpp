@@ -19,6 +19,12 @@ enum class LogLevel : std::uint8_t {
   debug,  ///< Every operation that fails.
 };
 
+/// Which ciphers an endpoint may encrypt its packets with.
+enum class CipherChoice : std::uint8_t {
+  automatic,  ///< AEGIS-128L where both sides allow it and have AES instructions, and otherwise AES-256-GCM.
+  aes_gcm,    ///< Only AES-256-GCM.
+};
+
 /// The ports from which sockets take theirs, as for a firewall that opens only these.
 struct PortRange {
   std::uint16_t first = 0, last = 0;  ///< Both belong to the range. With 0 there is none, and the kernel chooses.
@@ -44,9 +50,12 @@ struct SENNIT_API Settings {
   std::uint16_t port = 0;  ///< The port of the application's endpoint, or 0 for any free one.
   PortRange port_range;    ///< Where free ports are taken from. `SENNIT_PORT=20000-20099` sets this, and not `port`.
   std::string key;         ///< The job's secret. If empty, the launcher's is used, or else the user's key file.
-  /// Whether every packet is encrypted with AES-GCM. Both ends must agree. Turn it off only if the machines and the
+  /// Whether every packet is encrypted. Both ends must agree. Turn it off only if the machines and the
   /// network are all your own: docs/performance.md has what that gains. See SECURITY.md.
   bool encrypt = true;
+  /// The ends need not agree. `aes_gcm` is for sites whose rules demand that cipher or keys of 256 bits. It gains no
+  /// speed, and is off because it takes several times as long for a full packet. See journal/aegis.md.
+  CipherChoice cipher = CipherChoice::automatic;
   /// The silence after which a peer is given up. The default outlasts a pause of 5 s, and reports a death within 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 

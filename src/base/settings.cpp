@@ -106,6 +106,21 @@ struct Level {
   static std::string expected() { return "off, warn, info or debug"; }
 };
 
+struct Ciphers {
+  static std::optional<CipherChoice> parse(std::string_view typed) {
+    std::string text = lower_case(typed);
+    std::erase_if(text, [](char letter) { return letter == '-' || letter == '_' || letter == ' '; });
+    if (text == "auto" || text == "automatic") return CipherChoice::automatic;
+    if (text == "aesgcm" || text == "aes256gcm" || text == "gcm") return CipherChoice::aes_gcm;
+    return std::nullopt;
+  }
+  static std::string show(CipherChoice value) {
+    if (value > CipherChoice::aes_gcm) return "?";
+    return value == CipherChoice::automatic ? "auto" : "aes-gcm";
+  }
+  static std::string expected() { return "auto, which uses AEGIS wherever it can, or aes-gcm"; }
+};
+
 /// One variable sets either of two fields, so this is both a kind and a stand-in for a field.
 struct Ports {
   struct Value {
@@ -155,7 +170,9 @@ void for_each_setting(Row row) {
   row("port", Ports{}, Ports{},
       "a range for all sockets, such as 20000-20099; or the endpoint's port; 0: any free ones");
   row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
-  row("encrypt", &S::encrypt, SwitchOnIfAuto{}, "AES-GCM on every packet; off: for your own machines and network");
+  row("encrypt", &S::encrypt, SwitchOnIfAuto{}, "encrypt every packet; off: for your own machines and network");
+  row("cipher", &S::cipher, Ciphers{},
+      "auto: AEGIS-128L where both sides can, else AES-256-GCM; aes-gcm: only that, which is slower");
   row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
   row("unlisted_peers", &S::unlisted_peers, Count{0, 1 << 23}, "addresses that may call before they are inserted");
   row("send_queue", &S::send_queue, Count{1, Limits::queue_depth},

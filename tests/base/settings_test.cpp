@@ -75,6 +75,17 @@ TEST(Settings, SpacesQuotesAndCaseMakeNoDifferenceExceptInTheKey) {
   EXPECT_EQ(settings.key, " a ");
 }
 
+TEST(Settings, TheCipherIsNamedAsPeopleWriteIt) {
+  for (const char* typed : {"aes-gcm", "AES-256-GCM", " aes_gcm ", "GCM"}) {
+    Settings settings;
+    settings.set("cipher", typed);
+    EXPECT_EQ(settings.cipher, CipherChoice::aes_gcm) << typed;
+    settings.set("cipher", "Auto");
+    EXPECT_EQ(settings.cipher, CipherChoice::automatic);
+  }
+  EXPECT_THAT(setting("cipher", "aegis"), ThrowsMessage<Error>(HasSubstr("expected auto, which uses AEGIS")));
+}
+
 TEST(Settings, AMistypedNameGetsASuggestion) {
   EXPECT_THAT(setting("SENNIT_PROVIDER", "udp"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PROVIDERS?")));
   EXPECT_THAT(setting("unexpetced_bytes", "1"),

@@ -40,6 +40,11 @@ const Network kNetworks[] = {
      .providers = {"direct"},
      .settings = {kEthernet, {"direct_ring", "8"}, {"inject_loss", "5"}, kEncrypted}},
     {.name = "outside_provider_encrypted", .providers = {"unix"}, .settings = {kEncrypted}},
+    // Of three ranks, two use AEGIS with each other and AES-GCM with the one between them.
+    {.name = "udp_loss_1_encrypted_mixed_ciphers",
+     .providers = {"udp"},
+     .settings = {kEthernet, kEncrypted, {"inject_loss", "1"}},
+     .ciphers = {"auto", "aes-gcm"}},
 };
 
 bool has_ipv6_loopback() {
@@ -78,6 +83,7 @@ void Conformance::run(int ranks, const Body& body) {
   Team::run(ranks, [&](const Team& team) {
     if (lab) lab->enter(team.rank());
     settings.providers = network.providers[team.rank() % network.providers.size()];
+    settings.set("cipher", network.ciphers[team.rank() % network.ciphers.size()]);
     Rank rank(team, settings);
     body(rank);
     rank.barrier();

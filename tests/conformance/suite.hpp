@@ -21,8 +21,9 @@ struct Network {
   std::string name;
   std::vector<std::string> providers;  ///< The ranks take these in turn.
   std::vector<std::pair<std::string, std::string>> settings{};
-  std::optional<int> lab_loss_percent{};  ///< If set, each rank has a netlab host, and the switch drops this much.
-  bool carries_gigabytes = false;         ///< In a test's time.
+  std::optional<int> lab_loss_percent{};     ///< If set, each rank has a netlab host, and the switch drops this much.
+  bool carries_gigabytes = false;            ///< In a test's time.
+  std::vector<std::string> ciphers{"auto"};  ///< The ranks take these in turn.
 
   friend void PrintTo(const Network& network, std::ostream* out) { *out << network.name; }
 };

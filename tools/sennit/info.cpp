@@ -4,9 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "command.hpp"
+#include "processor.hpp"
 #include "sennit/fabric.hpp"
 #include "sennit/limits.hpp"
 #include "sennit/statistics.hpp"
+#include "wire/cipher_choice.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -24,7 +26,9 @@ Json to_json(const ProviderInfo& provider) {
 }
 
 Json gather(const Fabric& fabric) {
-  Json report{{"version", SENNIT_VERSION}};
+  Json report{{"version", SENNIT_VERSION},
+              {"processor", describe_processor()},
+              {"cipher", wire::describe_cipher(fabric.settings())}};
   for (const ProviderInfo& provider : fabric.providers()) report["providers"].push_back(to_json(provider));
   report["limits"] = {
       {"inject_bytes", Limits::inject_bytes}, {"pieces", Limits::pieces}, {"atomic_bytes", Limits::atomic_bytes}};
@@ -43,7 +47,8 @@ std::string in_a_line(const Json& object) {
 }
 
 void print_text(const Json& report) {
-  fmt::print("Sennit {}\n\nProviders\n", SENNIT_VERSION);
+  fmt::print("Sennit {}\n\nProcessor  {}\nCipher     {}\n\nProviders\n", SENNIT_VERSION, report.value("processor", ""),
+             report.value("cipher", ""));
   for (const Json& provider : report["providers"]) {
     const std::string verdict = provider["selected"] ? "selected" : "rejected: " + provider.value("reason", "");
     fmt::print("  {:8} {}\n", provider.value("name", ""), verdict);

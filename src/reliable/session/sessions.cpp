@@ -6,6 +6,8 @@
 #include "base/assert.hpp"
 #include "reliable/session/active_session.hpp"
 #include "sennit/datagram_provider.hpp"
+#include "wire/cipher_choice.hpp"
+#include "wire/packet_key.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -45,9 +47,14 @@ std::uint64_t Sessions::seed_of(std::uint64_t incarnation, const Address& addres
   return nonce_hash_(incarnation, PeerTable::hash_of(address));
 }
 
+// A peer's nonce is foreseen with our own offer. If the peer's differs, our introduction does not echo its nonce, so it
+// is turned down before any packet is opened, and the handshake settles the suite.
 std::uint64_t Sessions::nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const {
+  const std::uint64_t offer = wire::offers_aegis(options_.settings) ? wire::kOffersAegis : 0;
   const std::uint64_t hash = PeerTable::hash_of(peer);
-  return toggle_peer_bits(std::max(nonce_hash_(seed + epoch, hash) & ~kPeerBits, kPeerBits + 1) | (hash & kPeerBits));
+  const std::uint64_t drawn =
+      std::max(nonce_hash_(seed + epoch, hash) & ~kPeerBits & ~wire::kOffersAegis, kPeerBits + 1);
+  return toggle_peer_bits(offer | drawn | (hash & kPeerBits));
 }
 
 std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const {

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <string_view>
 
 #include "base/byte_order.hpp"
 #include "sennit/buffers.hpp"
@@ -24,6 +25,8 @@ class AesGcm {
   static std::unique_ptr<AesGcm> make(const Key& key);
   /// Makes the implementation that uses ipsec-mb. Null if that library is missing, or was when Sennit was built.
   static std::unique_ptr<AesGcm> make_ipsec_mb(const Key& key);
+  /// Why `make_ipsec_mb` gives null, or nothing if it does not.
+  static std::string_view ipsec_mb_obstacle();
   static std::unique_ptr<AesGcm> make_openssl(const Key& key);
 
   virtual ~AesGcm() = default;

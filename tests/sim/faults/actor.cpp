@@ -43,6 +43,7 @@ Actor::Actor(World& world, Ledger& ledger, Checkers& checkers, Node node)
 ProcessOptions Actor::options() const {
   ProcessOptions options = ledger_.plan.processes[node()];
   options.library.incarnation = library_incarnation(ledger_, incarnation_.number);
+  options.library.settings.cipher = cipher_of(ledger_.plan.mode, ledger_.plan.seed, incarnation_.number);
   options.named_incarnation = [this](Node peer) { return named_[peer]; };
   return options;
 }

@@ -207,6 +207,7 @@ Plan Plan::draw(std::uint64_t seed, Mode mode) {
     settings.encrypt = encrypts(mode, settings.encrypt);
     process.socket.is_tapped = settings.encrypt;
   }
+  plan.mode = mode;
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);

@@ -67,6 +67,7 @@ struct Plan {
   std::string describe() const;
 
   std::uint64_t seed = 0;
+  Mode mode = Mode::drawn;
   Time start;
   Time healed;  ///< From here on there are no more faults, and every deadline that one started has passed.
   Topology topology;

@@ -66,9 +66,10 @@ class SurvivalRun {
     if (combined_) program_.largest_collective_bytes = combined_->largest_collective_bytes();
     const bool encrypt = encrypts(options.mode, combined_ && combined_->draws_encryption());
     world_.trace.say("{}", encrypt ? "encrypted" : "plain");
-    program_.options_for = [this, encrypt](Node node) {
+    program_.options_for = [this, encrypt, seed, mode = options.mode](Node node) {
       ProcessOptions process = combined_ ? combined_->options_for(world_.topology(), node) : ProcessOptions();
       process.library.settings.encrypt = encrypt;
+      process.library.settings.cipher = cipher_of(mode, seed, node);
       return process;
     };
   }

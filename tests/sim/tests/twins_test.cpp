@@ -54,6 +54,12 @@ TEST_P(Encrypted, SeedsBreakNoPromise) {
   EXPECT_NE(result.marks.library.dropped_replayed, 0U);
 }
 
+// A third of the seeds, since what differs is only how sessions open.
+TEST_P(Encrypted, SeedsBreakNoPromiseWhereProcessesAllowDifferentCiphers) {
+  const Twin& twin = GetParam();
+  expect_clean({.first_seed = twin.first_seed, .runs = twin.runs / 3, .run = twin.run, .mode = Mode::mixed});
+}
+
 TEST(Wiretap, DoesNotBlameACarrierForABundleThatCameDamaged) {
   expect_clean({.first_seed = 3000672000237, .mode = Mode::encrypted});
 }

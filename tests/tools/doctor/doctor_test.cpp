@@ -22,6 +22,20 @@ TEST(Doctor, FindsNoProblemOnThisMachineAndHidesTheKey) {
   EXPECT_THAT(result.output, Not(HasSubstr("hush")));
 }
 
+TEST(Doctor, NamesTheCiphersCodeAndTheProcessorAsInfoAndTheNightDo) {
+  for (const std::string command : {"sennit doctor", "sennit info", "sennit run -n 2 -- sennit night --steps 2"}) {
+    const auto output = [&](const std::string& settings) {
+      return shell("SENNIT_KEY=k " + settings + " " + command).output;
+    };
+    const std::string usual = output("SENNIT_ENCRYPT=1");
+    EXPECT_THAT(usual, ContainsRegex("ipher +(AEGIS-128L by |AES-256-GCM by OpenSSL, since )"));
+    EXPECT_THAT(usual, ContainsRegex("\\((family|implementer) "));
+    EXPECT_THAT(output("SENNIT_ENCRYPT=1 SENNIT_CIPHER=aes-gcm"),
+                ContainsRegex("ipher +AES-256-GCM by (ipsec-mb|OpenSSL, since )"));
+    EXPECT_THAT(output("SENNIT_ENCRYPT=0"), ContainsRegex("ipher +none"));
+  }
+}
+
 TEST(Doctor, ExplainsMistypedSettings) {
   const ShellResult name = shell("SENNIT_INTERFASE=lo sennit doctor");
   EXPECT_EQ(name.status, 1);

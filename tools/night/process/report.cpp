@@ -71,6 +71,10 @@ std::string Report::json() const {
     fields["busiest_port_bytes"] = *busiest_port_bytes;
     fields["line_rate_s"] = *busiest_port_bytes / kGigabitPayloadBytesPerSecond;
   }
+  if (cipher) {
+    fields["cipher"] = cipher->code;
+    fields["processor"] = cipher->processor;
+  }
   for (const auto& [name, value] : counters) fields[name] = value;
   return fields.dump();
 }
@@ -95,6 +99,7 @@ std::string Report::text() const {
                         count(counters, "packets_sent"), count(counters, "retransmissions"),
                         count(counters, "sessions_failed"));
   }
+  if (cipher) text += fmt::format("  cipher   {}, on {}\n", cipher->code, cipher->processor);
   if (recoveries) {
     text += fmt::format("  failures {} {}, taking {:.2f} s\n", recoveries->count,
                         recoveries->count == 1 ? "recovery" : "recoveries", to_seconds(recoveries->total));

@@ -14,6 +14,10 @@ struct Recoveries {
   Duration total{}, longest{};  ///< From the start of the step that is repeated until the night goes on.
 };
 
+struct CipherInUse {
+  std::string code, processor;
+};
+
 /// How a run went. docs/night.md explains each figure.
 struct Report {
   std::string library;
@@ -24,6 +28,7 @@ struct Report {
   Library::Counters counters;
   std::optional<Recoveries> recoveries;  ///< If the night survives failures.
   std::optional<std::uint64_t> busiest_port_bytes;
+  std::optional<CipherInUse> cipher;  ///< This rank's, if the library has one.
 
   /// One line.
   std::string json() const;

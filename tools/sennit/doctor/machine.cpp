@@ -14,10 +14,13 @@
 #include "base/byte_order.hpp"
 #include "base/job_key.hpp"
 #include "job/bootstrap/mailbox.hpp"
+#include "processor.hpp"
 #include "providers/shm/shm_transport.hpp"
 #include "providers/udp/socket.hpp"
 #include "sennit/job.hpp"
 #include "sennit/status.hpp"
+#include "wire/aes_gcm/aes_gcm.hpp"
+#include "wire/cipher_choice.hpp"
 
 namespace sennit::tool::doctor {
 namespace {
@@ -141,6 +144,18 @@ Finding check_key(const Settings& settings) try {
   return {"key", Grade::problem, error.what(), "repair the key file, or set SENNIT_KEY"};
 }
 
+Finding check_cipher(const Settings& settings) {
+  const std::string text = fmt::format("{}, on {}", wire::describe_cipher(settings), describe_processor());
+  if (!settings.encrypt || wire::offers_aegis(settings)) return {"cipher", Grade::ok, text};
+  if (settings.cipher == CipherChoice::automatic) {
+    return {"cipher", Grade::note, text + ": without AES instructions, encryption is slow",
+            "if this is a virtual machine, have it pass on the features of its host's processor"};
+  }
+  if (wire::AesGcm::ipsec_mb_obstacle().empty()) return {"cipher", Grade::ok, text};
+  return {"cipher", Grade::note, text + ": this slows bulk data",
+          "unset SENNIT_CIPHER or, on x86-64, install ipsec-mb (libipsec-mb-dev) and build Sennit again"};
+}
+
 Findings examine_network(Settings settings) try {
   settings.port = 0;  // A job that is running may hold it.
   const udp::Socket socket(settings);
@@ -165,7 +180,8 @@ Finding check_job(const Settings& settings) try {
 
 Findings examine_machine(const Settings& settings) {
   Findings findings = examine_network(settings);
-  findings.insert(findings.end(), {check_shared_memory(), check_cross_memory_attach(), check_key(settings)});
+  findings.insert(findings.end(),
+                  {check_shared_memory(), check_cross_memory_attach(), check_key(settings), check_cipher(settings)});
   findings.push_back(check_job(settings));
   return findings;
 }

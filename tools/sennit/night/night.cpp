@@ -3,7 +3,9 @@
 #include "machines.hpp"
 #include "night/busiest_port.hpp"
 #include "night/process/program.hpp"
+#include "processor.hpp"
 #include "survival.hpp"
+#include "wire/cipher_choice.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -12,6 +14,7 @@ int run(const night::Program& program) {
   const bool survive = program.options().survive;
   SennitLibrary library(survive);
   night::Report report = survive ? run_surviving(program, library) : program.run("Sennit", library);
+  report.cipher = night::CipherInUse{wire::describe_cipher(library.job().settings()), describe_processor()};
   if (report.place.rank == 0) {
     report.busiest_port_bytes = night::busiest_port_bytes(report.options, machine_of_each_rank(library.job()));
   }
