@@ -11,7 +11,6 @@
 #include "base/secret.hpp"
 #include "lanes/crew.hpp"
 #include "paths/directory.hpp"
-#include "reliable/loss/fixed_policy.hpp"
 #include "sennit/peer_path.hpp"
 #include "sennit/settings.hpp"
 #include "transport/observer.hpp"
@@ -65,7 +64,6 @@ struct Options {
   lanes::Crew* crew =
       nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
   std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.
-  std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.
   const paths::Directory* directory = nullptr;

@@ -315,17 +315,8 @@ class ReliableTransport final : public Transport {
                           packet_builder_, ready_list_, tracer_, options_.on_reroute};
   paths::Paths paths_{path_client_, statistics_, options_.job_key, path_options()};
   MtuCache mtu_cache_{provider_, paths_.notes(), packet_builder_.limits().packet_bytes};
-  ActiveSessions active_sessions_{sessions_,
-                                  liveness_,
-                                  protection_,
-                                  network_,
-                                  jitter_,
-                                  ready_list_,
-                                  grants_,
-                                  pages_,
-                                  mtu_cache_,
-                                  options_.most_waiters,
-                                  options_.fixed_policy ? &*options_.fixed_policy : nullptr};
+  ActiveSessions active_sessions_{sessions_,   liveness_, protection_, network_,   jitter_,
+                                  ready_list_, grants_,   pages_,      mtu_cache_, options_.most_waiters};
   LinkClient link_client_{options_, provider_, packet_builder_, paths_, pacer_, network_, statistics_};
   link::MachineLink link_{*machine_, link_client_, link_client_.link_options()};
   ProofOfLife proof_of_life_{liveness_, paths_, link_, pacer_};

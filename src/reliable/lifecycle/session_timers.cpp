@@ -31,11 +31,9 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
 }
 
 void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
-  if (!active.out.has_fixed_policy()) {
-    obey_pacer(active.out.probe_timeout(), active.peer, now);
-    take_back_after_pause(active, now);
-    obey_pacer(active.in.grant_timeout(), active.peer, now);
-  }
+  obey_pacer(active.out.probe_timeout(), active.peer, now);
+  take_back_after_pause(active, now);
+  obey_pacer(active.in.grant_timeout(), active.peer, now);
   if (active.out.run_timers(now, active.mtu.lone_payload())) {
     tracer_.trace(TraceEvent::probe, active.peer);
     if (active.confirmation.pending()) {

@@ -36,7 +36,6 @@ class ProbeTimeout {
     deadline_ += allowance - allowance_;
     allowance_ = allowance;
   }
-  void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
   void answered() { level_ = postponed_ = 0; }
 

@@ -309,8 +309,7 @@ void PacketInput::Run::finish() {
 void PacketInput::Run::predict() {
   if (!active_.in.reassembly.ranges().empty()) {
     active_.prediction.withdraw();
-  } else if (learnt_all_ && active_.out.sent() == active_.out.stream.end() && !rx_.protection_.encrypts() &&
-             !active_.out.has_fixed_policy()) {
+  } else if (learnt_all_ && active_.out.sent() == active_.out.stream.end() && !rx_.protection_.encrypts()) {
     active_.prediction.renew(now_);
   }
 }

@@ -25,13 +25,11 @@ static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBy
 
 }  // namespace
 
-ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter,
-                           bool times_grants)
+ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter)
     : reassembly(start),
       credit{.limit = start, .demand = start, .arrived = start, .ceiling = start, .peer = peer},
       network_(&network),
-      jitter_(&jitter),
-      times_grants_(times_grants) {}
+      jitter_(&jitter) {}
 
 void ReceiveState::saw_timestamp(wire::Timestamp timestamp, Time arrived) {
   if (!timestamp_ || timestamp > *timestamp_) {
@@ -152,7 +150,7 @@ void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants,
 }
 
 void ReceiveState::expect(bool afresh, Duration pto, Time now) {
-  if (credit.expected() == 0 || !times_grants_) {
+  if (credit.expected() == 0) {
     grant_timer_.stop();
   } else if (afresh || !grant_timer_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two. In an incast the

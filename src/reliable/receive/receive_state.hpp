@@ -26,8 +26,8 @@ class ReceiveState {
   };
 
   ReceiveState() = default;
-  /// `network` and `jitter` must outlive it. If `times_grants` is false, no grant is ever overdue.
-  ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter, bool times_grants);
+  /// `network` and `jitter` must outlive it.
+  ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter);
 
   Reassembly reassembly;
   RecordPosition position;
@@ -120,7 +120,6 @@ class ReceiveState {
 
   const NetworkEstimates* network_ = nullptr;
   Random* jitter_ = nullptr;
-  bool times_grants_ = true;
 
   /// The highest timestamp that has come from the peer, which our ACKs echo. Empty before the first packet.
   std::optional<wire::Timestamp> timestamp_;

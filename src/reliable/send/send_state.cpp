@@ -20,14 +20,12 @@ constexpr Duration kLongStuck = 2 * kMostExtraWait;
 
 }  // namespace
 
-SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
-                     const FixedPolicy* fixed_policy)
+SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now)
     : stream(start),
       network_(&network),
       jitter_(&jitter),
-      fixed_policy_(fixed_policy),
       sent_(start),
-      limit_(start + (fixed_policy ? fixed_policy->window_bytes : 0)),
+      limit_(start),
       told_demand_(start),
       timestamp_(wire::timestamp_of(now)),
       progressed_at_(now),
@@ -128,9 +126,7 @@ void SendState::note_lateness(Time arrived) const {
 }
 
 void SendState::restart_timer(Time now) {
-  if (fixed_policy_ && !loss_detector.empty()) {
-    probe_.start_exactly(now + fixed_policy_->timeout);
-  } else if (!loss_detector.empty() || request_timestamp_ != 0) {
+  if (!loss_detector.empty() || request_timestamp_ != 0) {
     const Duration wait = time_to_answer(), explained = 2 * std::min(network_->min_rtt(), wait);
     probe_.start(now, std::min(wait, explained + kMostExtraWait), network_->ack_allowance(), *jitter_);
   } else {
@@ -144,7 +140,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   const wire::Offset highest = ack.sack_blocks.empty() ? ack.cumulative_ack : ack.sack_blocks.back().end;
   if (highest > sent_) return false;
   if (newest) {
-    limit_ = fixed_policy_ ? ack.cumulative_ack + fixed_policy_->window_bytes : ack.limit;
+    limit_ = ack.limit;
     reordering_ = ack.reordering;
   }
   // Lanes give their bursts the time at which they leave, so an echo may be of a burst that has passed our request.
@@ -176,7 +172,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   if (answers || delivered != 0) {
     network_->retransmission_budget().on_delivered(delivered);
     // An answer is always worth one packet, so that a spent budget stops no stream for good.
-    may_retransmit_ = fixed_policy_ ? sent_ : std::max<std::uint64_t>(network_->retransmission_budget().bytes(), 1);
+    may_retransmit_ = std::max<std::uint64_t>(network_->retransmission_budget().bytes(), 1);
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     if (!retransmissions_keep_failing()) probe_.answered();
     restart_timer(now);
@@ -241,7 +237,6 @@ bool SendState::run_timers(Time now, std::size_t packet_payload) {
   if (now >= loss_time_) detect_lost(now);
   if (!probe_.expire(now)) return false;
   must_probe_ = true;
-  if (fixed_policy_) declare_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
   if (network_->lossy()) declare_tail_lost(packet_payload, now);
   return true;

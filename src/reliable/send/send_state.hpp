@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "reliable/loss/ack_policy.hpp"
-#include "reliable/loss/fixed_policy.hpp"
 #include "reliable/loss/loss_detector.hpp"
 #include "reliable/loss/network_estimates.hpp"
 #include "reliable/loss/probe_timeout.hpp"
@@ -16,10 +15,8 @@ namespace sennit::reliable {
 class SendState {
  public:
   SendState() = default;
-  /// `network`, `jitter` and `fixed_policy` must outlive it. With a fixed policy, grants and measured timeouts are
-  /// ignored.
-  SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
-            const FixedPolicy* fixed_policy = nullptr);
+  /// `network` and `jitter` must outlive it.
+  SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now);
 
   SendStream stream;
   LossDetector loss_detector;
@@ -113,7 +110,6 @@ class SendState {
   bool idle() const { return stream.acknowledged() == stream.end(); }
   /// Whether the whole stream is acknowledged, no timer is running, and no request for a grant is outstanding.
   bool finished() const { return idle() && next_deadline() == kNever && must_request(); }
-  bool has_fixed_policy() const { return fixed_policy_ != nullptr; }
   const RttEstimator& rtt() const { return rtt_; }
 
  private:
@@ -130,7 +126,6 @@ class SendState {
 
   NetworkEstimates* network_ = nullptr;
   Random* jitter_ = nullptr;
-  const FixedPolicy* fixed_policy_ = nullptr;
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;

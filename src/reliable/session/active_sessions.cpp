@@ -36,7 +36,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   active.packet_numbers = protection_.resume(session);
   session.active = &active;
   rewind(active, now);
-  active.out.set_withheld(dormant(peer, now) && fixed_policy_ == nullptr);
+  active.out.set_withheld(dormant(peer, now));
   arm(active, now);
   return active;
 }
@@ -78,8 +78,8 @@ void ActiveSessions::rewind(ActiveSession& active, Time now) {
   active.mtu.start(mtu_cache_.packet_bytes(*active.address, active.session->packet_bytes, now),
                    protection_.overhead_bytes());
   active.prediction.withdraw();
-  active.out = SendState(active.session->sent, network_, jitter_, now, fixed_policy_);
-  active.in = ReceiveState(active.peer, active.session->received, network_, jitter_, fixed_policy_ == nullptr);
+  active.out = SendState(active.session->sent, network_, jitter_, now);
+  active.in = ReceiveState(active.peer, active.session->received, network_, jitter_);
 }
 
 void ActiveSessions::path_shrank(const Address& to, Time now) {

@@ -15,7 +15,7 @@ class ActiveSessions {
  public:
   ActiveSessions(Sessions& sessions, Liveness& liveness, PacketProtection& protection, NetworkEstimates& network,
                  Random& jitter, ReadyList& ready_list, GrantScheduler& grants, PagePool& pages, MtuCache& mtu_cache,
-                 std::size_t most_waiters, const FixedPolicy* fixed_policy)
+                 std::size_t most_waiters)
       : sessions_(sessions),
         liveness_(liveness),
         protection_(protection),
@@ -25,8 +25,7 @@ class ActiveSessions {
         grants_(grants),
         pages_(pages),
         mtu_cache_(mtu_cache),
-        most_waiters_(most_waiters),
-        fixed_policy_(fixed_policy) {}
+        most_waiters_(most_waiters) {}
 
   /// The peer's active session, lent now if it had none.
   ActiveSession& of(PeerIndex peer, Time now);
@@ -101,7 +100,6 @@ class ActiveSessions {
   PagePool& pages_;
   MtuCache& mtu_cache_;
   std::size_t most_waiters_;
-  const FixedPolicy* fixed_policy_;
 
   Pool<ActiveSession> pool_;
   TimerHeap<PeerIndex> timers_;

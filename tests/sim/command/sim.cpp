@@ -67,8 +67,9 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
 }
 
 void add_share(CLI::App& command, const char* name, double& share, const char* help) {
-  command.add_option_function<double>(
-             name, [&share](double percent) { share = percent / 100; }, help)
+  command
+      .add_option_function<double>(
+          name, [&share](double percent) { share = percent / 100; }, help)
       ->check(CLI::Range(0.0, 100.0));
 }
 
@@ -118,8 +119,7 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
   command.add_flag("--challenge", options.challenge, "Every session opens by a challenge, as outside a job");
-  command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");
-  add_duration<std::milli>(command, "--naive-timeout-ms", options.naive_timeout, "Its one timer; 200 by default");
+  command.add_flag("--naive", options.naive, "No bound on buffering");
   add_duration<std::milli>(command, "--core-wait-ms", options.core_wait,
                            "The longest that a woken process waits for its core");
   add_duration<std::micro>(command, "--send-us", options.send_time,

@@ -31,9 +31,6 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
     settings.eager_bytes = 1 << 30;
     settings.unexpected_bytes = settings.reorder_bytes = 1ULL << 40;
     options.library.most_waiters = 1 << 24;
-    // The window of libfabric's reliable datagram layer.
-    options.library.fixed_policy = {.window_bytes = 128 * ProviderLimits{}.packet_bytes,
-                                    .timeout = scenario.naive_timeout};
   }
   return options;
 }
@@ -98,7 +95,7 @@ Cluster::Cluster(const ScenarioOptions& options, Node nodes)
   }
 }
 
-std::uint64_t Cluster::total(std::uint64_t Statistics::* counter, Node first) const {
+std::uint64_t Cluster::total(std::uint64_t Statistics::*counter, Node first) const {
   std::uint64_t sum = 0;
   for (Node node = first; node < size(); ++node) sum += members_[node]->process().statistics().*counter;
   return sum;

@@ -20,10 +20,8 @@ struct ScenarioOptions {
   Duration core_wait{};             ///< See `ProcessOptions`.
   Duration send_time{};             ///< Likewise.
   std::uint32_t phantom_peers = 0;  ///< See `reliable::Options`.
-  /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
-  bool challenge = false;  ///< Processes do not know each other's incarnations, as they do in a job.
-  bool naive = false;
-  Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.
+  bool challenge = false;           ///< Processes do not know each other's incarnations, as they do in a job.
+  bool naive = false;               ///< Nothing bounds buffering, which is the policy that a flood is meant to break.
   std::uint64_t seed = 1;
 
   /// Makes the hosts like the virtual machines of one core on which the night has run (docs/internals/simulator.md).

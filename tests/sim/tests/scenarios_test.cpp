@@ -185,12 +185,6 @@ TEST(Incast, TheWindowGrowsToCoverTheSendersWaitsForTheirCores) {
   EXPECT_LT(run_incast(crowded_cores(), {.senders = 2000, .message_bytes = 16 << 10})["last_ms"], 6000);
 }
 
-TEST(Incast, CollapsesUnderTheNaivePolicy) {
-  const Figures figures = run_incast({.naive = true}, {.senders = 200});
-  EXPECT_LT(figures["goodput_percent"], 10);
-  EXPECT_GT(figures["dropped_percent"], 30);
-}
-
 /// A quarter of the lab's size, on hosts that are slow.
 Figures hub(HubOptions options) {
   ScenarioOptions scenario{.loss = 0.01, .socket_bytes = 8 << 20};
