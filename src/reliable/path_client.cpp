@@ -8,7 +8,7 @@ void PathClient::send(const paths::Departure& departure, ConstBytes body) {
 
 void PathClient::send_burst(const paths::Departure& departure) {
   for (int left = 2; left > 0 && packet_builder_.begin_packet(departure, departure.envelope.size()); --left) {
-    packet_builder_.end_plain_packet();
+    packet_builder_.end_packet();
     packet_builder_.bind_to_envelope();
   }
 }

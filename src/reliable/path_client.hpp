@@ -7,6 +7,7 @@
 #include "paths/paths.hpp"
 #include "reliable/congestion/read_lag.hpp"
 #include "reliable/loss/probe_pacer.hpp"
+#include "reliable/send/packet_builder.hpp"
 #include "reliable/send/ready_list.hpp"
 #include "reliable/tracer.hpp"
 #include "sennit/peer_path.hpp"

@@ -67,8 +67,9 @@ class ReliableTransport final : public Transport {
     const std::size_t count = read_arrivals(now);
     more_may_have_arrived_ = count != 0;
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
-    if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
-      read_on(count, now);
+    wire::Opened opened;
+    if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], opened, now))) {
+      read_on(count, opened, now);
     } else {
       liveness_.set_unread({});
       link_client_.note_read_until(count != 0 ? now - waited(arrivals_[0], now) : now);
@@ -217,11 +218,11 @@ class ReliableTransport final : public Transport {
 
   static Duration waited(const Arrival& arrival, Time now) { return now - std::min(arrival.at.value_or(now), now); }
 
-  bool take_predicted(const Arrival& arrival, Time now) {
+  bool take_predicted(const Arrival& arrival, wire::Opened& opened, Time now) {
     // The short path knows a packet to be young by the time of the pass, which misses a suspension or a pause in it.
     const AgeClock& clock = sessions_.age_clock();
     if (clock.woke_within(sessions_.age_limit(), now) || clock.ahead_of(now) > kFarBehind) return false;
-    return waited(arrival, now) <= kFarBehind && short_path_.receive(arrival, now);
+    return waited(arrival, now) <= kFarBehind && short_path_.receive(arrival, opened, now);
   }
 
   std::size_t read_arrivals(Time now) {
@@ -231,15 +232,17 @@ class ReliableTransport final : public Transport {
     return count;
   }
 
-  /// Takes in the `count` arrivals that have been read, and reads more while that is worth it.
-  [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
+  /// Takes in the `count` arrivals that have been read, and reads more while that is worth it. `opened` is what the
+  /// short path has opened of the first, if it has been tried.
+  [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, wire::Opened opened, Time now) {
     const std::uint64_t most_packets = statistics_.packets_received + kPacketsWhenFarBehind;
     const std::uint64_t enough_bytes = statistics_.bytes_received + kBytesWorthAnswering;
     if (const Duration wait = count != 0 ? waited(arrivals_[0], now) : Duration{}; wait > liveness_.short_silence())
       liveness_.read_late(now - wait, now);
     for (; count != 0; count = read_arrivals(now)) {
       for (const Arrival& arrival : std::span(arrivals_).first(count)) {
-        if (!take_predicted(arrival, now)) demultiplexer_.take(arrival, now);
+        if (opened.count != 0 || !take_predicted(arrival, opened, now)) demultiplexer_.take(arrival, opened, now);
+        opened = {};
       }
       // A lone arrival is likely to be all, and to be waited for.
       const bool enough = count == 1 || statistics_.bytes_received >= enough_bytes;
@@ -253,7 +256,7 @@ class ReliableTransport final : public Transport {
   [[gnu::noinline]] bool receive_on_lanes(Time now) {
     const std::size_t letters = carrier_.sort_in(arrivals_, 0, now);
     if (letters != 0) sessions_.read_age_clock(now);
-    for (const Arrival& letter : std::span(arrivals_).first(letters)) demultiplexer_.take(letter, now);
+    for (const Arrival& letter : std::span(arrivals_).first(letters)) demultiplexer_.take(letter, {}, now);
     std::optional<Duration> last_wait = lane_input_.receive(now);
     if (last_wait) {
       carrier_.note_busy();
@@ -289,14 +292,13 @@ class ReliableTransport final : public Transport {
   Random jitter_{seed()};
 
   // Each mechanism refers only to those above it. First come the ones that hold state and call no other.
-  PacketProtection protection_{options_.settings.encrypt, options_.job_key, options_.incarnation, statistics_};
+  PacketProtection protection_{options_.settings.encrypt, options_.job_key, options_.incarnation};
   NetworkEstimates network_{PacketClock(statistics_)};
   PacketBuilder packet_builder_{provider_, statistics_};
   lanes::Crew no_workers_;
   lanes::Crew& crew_ = options_.crew != nullptr ? *options_.crew : no_workers_;
-  const Secret* const key_for_lanes_ = protection_.encrypts() ? &options_.job_key : nullptr;
   lanes::SharedCopies copies_{crew_};
-  LaneOutput lane_output_{provider_, crew_, key_for_lanes_, options_.least_lane_bytes, statistics_};
+  LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, statistics_};
   SentRecords records_{provider_, packet_builder_, client_, lane_output_, copies_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
   Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),
@@ -327,8 +329,8 @@ class ReliableTransport final : public Transport {
   HelloSender hellos_{sessions_, proof_of_life_, pacer_, packet_builder_, paths_, options_.job_key};
   Transmitter transmitter_{client_, sessions_,      records_, packet_builder_, protection_,
                            paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
-  ShortPath short_path_{client_.record_handler(), sessions_, active_sessions_, network_,   pacer_, records_,
-                        packet_builder_,          paths_,    grants_,          statistics_};
+  ShortPath short_path_{client_.record_handler(), sessions_,   active_sessions_, network_, pacer_,     records_,
+                        packet_builder_,          protection_, paths_,           grants_,  statistics_};
   TxScheduler tx_scheduler_{client_, ready_list_,     active_sessions_, transmitter_, short_path_, bundler_,
                             grants_, packet_builder_, records_,         network_,     statistics_, tracer_};
 
@@ -358,8 +360,8 @@ class ReliableTransport final : public Transport {
                             grants_,  network_,       ready_list_,      statistics_, tracer_};
   Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
                                network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
-  LaneInput lane_input_{provider_, crew_,         copies_,  key_for_lanes_, sessions_,  protection_,
-                        network_,  packet_input_, carrier_, demultiplexer_, statistics_};
+  LaneInput lane_input_{provider_,     crew_,    copies_,        sessions_,  network_,
+                        packet_input_, carrier_, demultiplexer_, statistics_};
 
   std::array<Arrival, kArrivalsInSlice + Carrier::kMostLetters> arrivals_;
   bool more_may_have_arrived_ = false;

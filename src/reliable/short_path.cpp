@@ -2,20 +2,24 @@
 
 namespace sennit::reliable {
 
-[[gnu::hot, gnu::flatten]] bool ShortPath::receive(const Arrival& arrival, Time now) {
-  const ConstBytes packet = arrival.bytes;
-  if (!wire::is_whole_turn(packet) || packet.size() > arrival.packet_bytes || arrival.bounced || arrival.ecn_marked) {
+[[gnu::hot, gnu::flatten]] bool ShortPath::receive(const Arrival& arrival, wire::Opened& opened, Time now) {
+  const Bytes sealed = arrival.bytes;
+  if (!wire::may_be_whole_turn(sealed) || sealed.size() > arrival.packet_bytes || arrival.bounced || arrival.ecn_marked)
     return false;
-  }
-  ActiveSession* active = sessions_.active_for(wire::id_of(packet));
-  if (active == nullptr || !predicted(*active, now) || !wire::checksum_holds(packet)) return false;
+  ActiveSession* active = sessions_.active_for(wire::id_of(sealed));
+  if (active == nullptr || !predicted(*active, now)) return false;
+  opened = active->protection.in.open(sealed, sealed.size());
+  const ConstBytes packet = sealed.first(sealed.size() - active->protection.in.trailer_bytes());
+  if (!opened.is_intact(0) || !wire::is_whole_turn(packet) || !protection_.is_latest(sealed, active->protection))
+    return false;
   const wire::WholeTurn turn = wire::parse_whole_turn(packet, {active->in.reassembly.in_order(), active->out.sent()});
   const ConstBytes data = packet.subspan(turn.size_bytes());
   if (!active->in.predicts(turn) || !active->out.take_if_predicted(turn, now)) return false;
 
+  protection_.admit(sealed, 1, active->protection);
   ++statistics_.packets_received;
   ++statistics_.packets_predicted;
-  statistics_.bytes_received += packet.size();
+  statistics_.bytes_received += sealed.size();
   active->note_packet(now);
   active->in.take_predicted(turn, data.size(), std::min(arrival.at.value_or(now), now));
   if (!data.empty()) deliver(*active, data, now);
@@ -62,9 +66,14 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
 
   wire::WholeTurn turn{.offset = range.begin, .timestamp = out.sent_whole_turn(now)};
   active.in.describe(turn, grants_, now);
-  std::byte* to = packet_builder_.extend(turn.size_bytes() + range.size());
-  wire::write_whole_turn(to, active.ids.outgoing, turn, range.size(), active.session->packet_bytes, pacer_.crowd());
-  out.stream.copy_last(range.size(), to + turn.size_bytes());
+  const std::size_t size = turn.size_bytes() + range.size() + active.protection.out.trailer_bytes();
+  const Bytes packet(packet_builder_.extend(size), size);
+  wire::write_whole_turn(&packet[wire::Header::kBytes], turn, range.size(), active.session->packet_bytes,
+                         pacer_.crowd());
+  protection_.seal(
+      packet, size,
+      {.session_id = active.ids.outgoing, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true},
+      turn.size_bytes() - wire::Header::kBytes, out.stream, active.protection);
   packet_builder_.end_packet();
   packet_builder_.bind_to_envelope();
 

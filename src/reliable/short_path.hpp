@@ -6,8 +6,8 @@
 // from it, and if nothing is amiss *predicts* that the session stays so. Until the prediction runs out, such packets
 // only move the two streams on. journal/short-path-udp.md has the measurements.
 //
-// Invariant: whatever is not predicted is left as it was found, for `PacketInput` or `Transmitter`. The packets are
-// the same either way, so a peer cannot tell which path they took.
+// Invariant: whatever is not predicted leaves the session as it was, for `PacketInput` or `Transmitter`. The packets
+// are the same either way, so a peer cannot tell which path they took.
 #pragma once
 
 #include "paths/paths.hpp"
@@ -22,7 +22,8 @@ class ShortPath {
   /// `client` is the record handler of the transport's client.
   ShortPath(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
             const NetworkEstimates& network, const ProbePacer& pacer, SentRecords& records,
-            PacketBuilder& packet_builder, paths::Paths& paths, const GrantScheduler& grants, Statistics& statistics)
+            PacketBuilder& packet_builder, PacketProtection& protection, paths::Paths& paths,
+            const GrantScheduler& grants, Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
@@ -30,12 +31,14 @@ class ShortPath {
         pacer_(pacer),
         records_(records),
         packet_builder_(packet_builder),
+        protection_(protection),
         paths_(paths),
         grants_(grants),
         statistics_(statistics) {}
 
-  /// Takes the arrival in and returns true, if it is a predicted packet. Otherwise changes nothing.
-  [[gnu::noinline]] bool receive(const Arrival& arrival, Time now);
+  /// Takes the arrival in and returns true, if it is a predicted packet. Otherwise it changes nothing,
+  /// except that it may have opened the packet, and then says so in `opened`.
+  [[gnu::noinline]] bool receive(const Arrival& arrival, wire::Opened& opened, Time now);
   /// Gives the session its turn, if all of the client's `backlog` bytes fit in one predicted packet, and returns
   /// whether it did. If not, it may have pulled records into the stream.
   bool send(ActiveSession& active, std::uint64_t backlog, Time now);
@@ -46,8 +49,7 @@ class ShortPath {
   }
   /// The stream bytes that fit in a short-path packet, leaving room for the envelope that some paths need.
   static std::size_t room_in_packet(const ActiveSession& active) {
-    return active.mtu.packet_bytes() - wire::WholeTurn::kBytes - active.in.own_inbox.size_bytes() -
-           wire::Envelope::kBytes;
+    return active.mtu.lone_payload() - active.in.own_inbox.size_bytes() - wire::Envelope::kBytes;
   }
   void deliver(ActiveSession& active, ConstBytes data, Time now);
   /// Pulls records from the client until the unsent bytes would exceed `room`. Returns whether that took all that it
@@ -61,6 +63,7 @@ class ShortPath {
   const ProbePacer& pacer_;
   SentRecords& records_;
   PacketBuilder& packet_builder_;
+  PacketProtection& protection_;
   paths::Paths& paths_;
   const GrantScheduler& grants_;
   Statistics& statistics_;

@@ -34,6 +34,19 @@ class ReplayWindow {
     word |= bit;
     return is_new;
   }
+  /// As `accept` for each of `count` numbers from `first` on, until one is not new. Returns how many were.
+  std::size_t accept_run(std::uint64_t first, std::size_t count) {
+    std::size_t accepted = 0;
+    if (first < next_ || count == 0 || count > kWordBits) {
+      while (accepted < count && accept(first + accepted)) ++accepted;
+      return accepted;
+    }
+    slide_to(first + count - 1);
+    const std::uint64_t bits = ~std::uint64_t{0} >> (kWordBits - count), shift = first % kWordBits;
+    seen_[first / kWordBits % kWords] |= bits << shift;
+    seen_[(first / kWordBits + 1) % kWords] |= bits >> (kWordBits - 1 - shift) >> 1;
+    return count;
+  }
 
  private:
   void slide_to(std::uint64_t number) {

@@ -129,12 +129,16 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 
+bool may_be_whole_turn(ConstBytes packet) {
+  return packet.size() >= WholeTurn::kBytes &&
+         Reader(&packet[kPrefixBytes - 1]).get<1>() == (unsigned(Kind::session) | kHasAck);
+}
+
 bool is_whole_turn(ConstBytes packet) {
   if (packet.size() < WholeTurn::kBytes) return false;
   Reader frame(&packet[Header::kBytes]), writers_stream(&packet[WholeTurn::kBytes - kBytesFromSentOn]);
   const std::size_t inbox_bytes = inbox_bytes_in(&packet[Header::kBytes]);
-  return Reader(&packet[kPrefixBytes - 1]).get<1>() == (unsigned(Kind::session) | kHasAck) &&
-         (frame.get<2>() & ~(kHasInbox << 8)) == kHasEcho &&
+  return (frame.get<2>() & ~(kHasInbox << 8)) == kHasEcho &&
          writers_stream.get<3>() + WholeTurn::kBytes + inbox_bytes == packet.size() && writers_stream.get<4>() == 0 &&
          (inbox_bytes == 0 || load<std::uint32_t>(&packet[WholeTurn::kBytes]) != 0);
 }
@@ -152,9 +156,8 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   return turn;
 }
 
-[[gnu::flatten]] void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn,
-                                       std::size_t data_bytes, std::uint16_t packet_bytes, Crowd crowd) {
-  write_header(to, {.session_id = session_id, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true});
+[[gnu::flatten]] void write_whole_turn(std::byte* to, const WholeTurn& turn, std::size_t data_bytes,
+                                       std::uint16_t packet_bytes, Crowd crowd) {
   AckFrame ack;
   ack.crowd = crowd;
   ack.inbox = turn.inbox;
@@ -165,25 +168,7 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   ack.reordering = turn.reordering;
   ack.packet_bytes = packet_bytes;
   ack.sent = turn.offset + data_bytes;
-  write_ack(to + Header::kBytes, ack, turn.offset);
-}
-
-[[gnu::flatten]] void write_train(Bytes to, std::size_t packet_bytes, Header header, const std::byte* data) {
-  const std::size_t payload = packet_bytes - Header::kBytes;
-  // All headers come first. To read one straight after writing it, the processor would wait for the whole copy before.
-  for (std::size_t at = 0; at < to.size(); at += packet_bytes, header.offset += payload) write_header(&to[at], header);
-  for (std::size_t at = 0; at < to.size(); at += packet_bytes, data += payload) {
-    Checksum checksum;
-    checksum.add(to.subspan(at, Header::kBytes).subspan(kChecksumBytes));
-    store(&to[at], checksum.add_copy({data, payload}, &to[at + Header::kBytes]).value());
-  }
-}
-
-bool is_intact_with_header(ConstBytes packet, const Header& header) {
-  Reader reader(&packet[kChecksumBytes]);
-  return reader.get<8>() == header.session_id && reader.get<1>() == flags_of(header) &&
-         reader.get<kOffsetBytes>() == (header.offset & kMostIn<kOffsetBytes>) &&
-         read_timestamp(reader) == header.timestamp && checksum_holds(packet);
+  write_ack(to, ack, turn.offset);
 }
 
 ConstBytes detach_hello(Bytes& packet) {

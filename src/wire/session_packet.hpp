@@ -163,18 +163,14 @@ struct WholeTurn {
   std::size_t size_bytes() const { return kBytes + inbox.size_bytes(); }
 };
 
+/// Whether the header, which is never encrypted, is that of a whole turn.
+bool may_be_whole_turn(ConstBytes packet);
+/// For a packet that may be one, once it is opened and has lost its trailer.
 bool is_whole_turn(ConstBytes packet);
 WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected);
-void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn, std::size_t data_bytes,
-                      std::uint16_t packet_bytes, Crowd crowd);
-
-// A *train* is a run of full packets without encryption, which hold nothing but consecutive stream bytes, and whose
-// headers differ only in the offset. Nearly all of a burst is one. These too are only quicker forms.
-
-/// Fills `to` with a train of whole packets of `packet_bytes`, with their checksums. The first has this header.
-void write_train(Bytes to, std::size_t packet_bytes, Header header, const std::byte* data);
-/// Whether the packet has exactly this header, and its checksum holds. It must be at least as long as a header.
-bool is_intact_with_header(ConstBytes packet, const Header& header);
+/// Writes its ACK frame.
+void write_whole_turn(std::byte* to, const WholeTurn& turn, std::size_t data_bytes, std::uint16_t packet_bytes,
+                      Crowd crowd);
 
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
 ConstBytes detach_hello(Bytes& packet);

@@ -15,12 +15,12 @@ TEST(PacketBuilder, DataThatFillsItLeavesRoomForATrailingPacket) {
     const Packet data(packet_bytes, std::byte{1}), last(ProviderLimits::least_packet_bytes - 1, std::byte{2});
     std::size_t packets = 0;
     for (; packet_builder.begin_packet({device.address()}, packet_bytes); ++packets) {
-      packet_builder.add_plain(data);
-      packet_builder.end_plain_packet();
+      packet_builder.add(data);
+      packet_builder.end_packet();
     }
     packet_builder.begin_trailing_packet({device.address()}, packet_bytes);
-    packet_builder.add_plain(last);
-    packet_builder.end_plain_packet();
+    packet_builder.add(last);
+    packet_builder.end_packet();
     packet_builder.flush();
     EXPECT_EQ(device.outgoing.back(), last);
     EXPECT_EQ(std::ranges::count(device.outgoing, data), packets);
@@ -34,8 +34,8 @@ TEST(PacketBuilder, NoDataJoinsTheBurstOfAFullTrailingPacketWhenTheRingIsFull) {
   device.device_stalled = true;
   PacketBuilder packet_builder(device, device.statistics);
   const auto fill = [&] {
-    packet_builder.add_plain(Packet(kBytes));
-    packet_builder.end_plain_packet();
+    packet_builder.add(Packet(kBytes));
+    packet_builder.end_packet();
   };
   while (packet_builder.begin_packet({device.address()}, kBytes)) fill();
   packet_builder.begin_trailing_packet({device.address()}, kBytes);

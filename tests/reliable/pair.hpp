@@ -50,6 +50,9 @@ class Side final : public test::Mailbox, public TransportClient {
   }
 
   std::size_t unfinished_sends() override { return device_stalled ? ~std::size_t{0} : 0; }
+  std::unique_ptr<DatagramLane> open_lane(std::size_t /*number*/) override {
+    return has_lanes ? std::make_unique<SendingLane>(*this) : nullptr;
+  }
   std::size_t receive(std::span<Arrival> arrivals) override {
     if (incoming.empty()) return 0;
     const std::size_t packet_bytes = incoming.front().size();
@@ -120,6 +123,8 @@ class Side final : public test::Mailbox, public TransportClient {
   bool merges = false;        ///< Whether packets of one size that come together are one arrival.
   bool paused = false;        ///< Whether a `Wire` only queues its packets.
   bool device_stalled = false;
+  bool has_lanes = false;            ///< Whether it can send by lanes. It cannot receive by them.
+  bool lanes_refuse = false;         ///< Whether a lane refuses the next burst, once.
   bool aborts_next_session = false;  ///< Whether it will call `abort` from within `session_ended`, once.
   bool keeps_backlog_at_lapse = false;
   bool met_new_incarnation = false;
@@ -128,6 +133,16 @@ class Side final : public test::Mailbox, public TransportClient {
 
  private:
   static constexpr std::size_t kLargestRecord = 20000;
+
+  struct SendingLane final : DatagramLane {
+    explicit SendingLane(Side& side) : side(side) {}
+    bool send(const Burst& burst) override {
+      return !std::exchange(side.lanes_refuse, false) && side.send({&burst, 1}) == 1;
+    }
+    bool receive(Bytes /*space*/, Arrival& /*arrival*/) override { return false; }
+
+    Side& side;
+  };
 
   void check(ConstBytes bytes) {
     EXPECT_TRUE(!checks_bytes || std::ranges::equal(bytes, test::stream_bytes(received, bytes.size())));

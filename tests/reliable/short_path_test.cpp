@@ -6,7 +6,8 @@ namespace {
 
 constexpr std::uint64_t kMessageBytes = 100;
 
-struct ShortPath : ::testing::Test {
+/// The parameter is whether the sides encrypt.
+struct ShortPath : ::testing::TestWithParam<bool> {
   /// Each side sends one small message, and both arrive. Returns how long that took.
   Duration exchange() {
     const Time began = wire.now;
@@ -28,12 +29,13 @@ struct ShortPath : ::testing::Test {
     };
   }
 
-  Side a{1, "a"}, b{2, "b"};
+  Side a{1, "a", "key", GetParam()}, b{2, "b", "key", GetParam()};
   Wire wire;
   std::uint64_t sent = 0;
 };
+INSTANTIATE_TEST_SUITE_P(Protections, ShortPath, ::testing::Bool());
 
-TEST_F(ShortPath, TakesNearlyAllSmallPacketsAndKeepsTheSessionAliveBeyondItsDeadline) {
+TEST_P(ShortPath, TakesNearlyAllSmallPacketsAndKeepsTheSessionAliveBeyondItsDeadline) {
   wire.state = [](const Side&, Packet&) { return 60us; };
   a.waiting = b.waiting = true;
   std::uint64_t exchanges = 0;
@@ -44,19 +46,19 @@ TEST_F(ShortPath, TakesNearlyAllSmallPacketsAndKeepsTheSessionAliveBeyondItsDead
   EXPECT_TRUE(a.endings.empty() && b.endings.empty());
 }
 
-TEST_F(ShortPath, TheLastPacketIsAcknowledgedWithoutAProbe) {
+TEST_P(ShortPath, TheLastPacketIsAcknowledgedWithoutAProbe) {
   warm_up();
   EXPECT_TRUE(wire.run(a, b, 3ms, [&] { return a.loans_out + b.loans_out == 0; }));
 }
 
-TEST_F(ShortPath, ALostLastPacketIsRetransmitted) {
+TEST_P(ShortPath, ALostLastPacketIsRetransmitted) {
   warm_up();
   strike_once([](Packet&) { return std::nullopt; });
   EXPECT_LT(exchange(), 20ms);
   EXPECT_EQ(a.statistics.retransmissions, 1U);
 }
 
-TEST_F(ShortPath, TheNextPacketShowsALossAtOnce) {
+TEST_P(ShortPath, TheNextPacketShowsALossAtOnce) {
   warm_up();
   strike_once([](Packet&) { return std::nullopt; });
   a.send_to(b, kMessageBytes);
@@ -65,7 +67,7 @@ TEST_F(ShortPath, TheNextPacketShowsALossAtOnce) {
   EXPECT_TRUE(wire.run(a, b, 200us, [&] { return b.received == sent + 2 * kMessageBytes; }));
 }
 
-TEST_F(ShortPath, ACorruptPacketIsNotDelivered) {
+TEST_P(ShortPath, ACorruptPacketIsNotDelivered) {
   warm_up();
   strike_once([](Packet& packet) {
     packet.back() ^= std::byte{1};
@@ -75,14 +77,14 @@ TEST_F(ShortPath, ACorruptPacketIsNotDelivered) {
   EXPECT_EQ(b.statistics.dropped_corrupt, 1U);
 }
 
-TEST_F(ShortPath, ADuplicatePacketIsNotDelivered) {
+TEST_P(ShortPath, ADuplicatePacketIsNotDelivered) {
   warm_up();
   wire.copies = [] { return 2; };
   for (int i = 0; i < 100; ++i) exchange();
-  EXPECT_GE(b.statistics.dropped_duplicate, 100U);
+  EXPECT_GE(GetParam() ? b.statistics.dropped_replayed : b.statistics.dropped_duplicate, 100U);
 }
 
-TEST_F(ShortPath, BulkThatWaitsForAGrantGoesOnAmidSmallPackets) {
+TEST_P(ShortPath, BulkThatWaitsForAGrantGoesOnAmidSmallPackets) {
   warm_up();
   constexpr std::uint64_t kBulk = 3'000'000;
   a.send_to(b, kBulk);
@@ -93,7 +95,7 @@ TEST_F(ShortPath, BulkThatWaitsForAGrantGoesOnAmidSmallPackets) {
   EXPECT_EQ(b.received, sent + kBulk);
 }
 
-TEST_F(ShortPath, AnAbortedSessionDeliversNothingMore) {
+TEST_P(ShortPath, AnAbortedSessionDeliversNothingMore) {
   warm_up();
   a.send_to(b, kMessageBytes);
   a.transport->transmit(wire.now, Moment::waiting);
@@ -104,12 +106,14 @@ TEST_F(ShortPath, AnAbortedSessionDeliversNothingMore) {
 }
 
 // One loss closes the short path for long, so it takes many fresh sessions to meet the first fault in every state.
-TEST(ShortPathUnderFaults, EveryByteArrivesOnceAndInOrder) {
+struct ShortPathUnderFaults : ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Protections, ShortPathUnderFaults, ::testing::Bool());
+TEST_P(ShortPathUnderFaults, EveryByteArrivesOnceAndInOrder) {
   std::uint64_t predicted = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    Side a(1, "a"), b(2, "b");
+    Side a(1, "a", "key", GetParam()), b(2, "b", "key", GetParam());
     Wire wire;
     wire.copies = [&] { return random.chance(0.02) ? 2 : 1; };
     wire.state = [&](const Side&, Packet& packet) -> std::optional<Duration> {

@@ -6,8 +6,8 @@
 #include "attacker.hpp"
 #include "security/tap.hpp"
 #include "security/victim.hpp"
-#include "wire/cipher.hpp"
 #include "wire/packet.hpp"
+#include "wire/packet_key.hpp"
 
 namespace sennit::test {
 namespace {
@@ -92,7 +92,8 @@ TEST(Wiretap, ReadsNothingAndSeesNoNonceTwice) {
   std::set<std::uint64_t> nonces;
   for (const Packet& packet : recorded) {
     if (wire::kind_of(packet) != wire::Kind::session) continue;
-    EXPECT_TRUE(nonces.insert(load<std::uint64_t>(ConstBytes(packet).last(wire::Cipher::kTrailerBytes).data())).second);
+    EXPECT_TRUE(
+        nonces.insert(load<std::uint64_t>(ConstBytes(packet).last(wire::PacketKey::kTrailerBytes).data())).second);
   }
   EXPECT_GT(nonces.size(), 100U);
   EXPECT_GT(victim.examine().statistics.dropped_corrupt, 0U);

@@ -22,5 +22,19 @@ TEST(ReplayWindow, AcceptsExactlyTheNewNumbersWithinItsReach) {
   }
 }
 
+TEST(ReplayWindow, AcceptsARunAsItWouldItsNumbersOneByOne) {
+  Random random(2);
+  ReplayWindow by_runs(5000), one_by_one(5000);
+  for (int turn = 0; turn < 100'000; ++turn) {
+    const std::uint64_t spread = random.chance(0.05) ? 2 * ReplayWindow::kReach : 100;
+    const std::uint64_t first = one_by_one.next() - spread + random.below(2 * spread);
+    const std::size_t count = random.below(70);
+    std::size_t expected = 0;
+    while (expected < count && one_by_one.accept(first + expected)) ++expected;
+    ASSERT_EQ(by_runs.accept_run(first, count), expected);
+    ASSERT_EQ(by_runs.next(), one_by_one.next());
+  }
+}
+
 }  // namespace
 }  // namespace sennit::wire

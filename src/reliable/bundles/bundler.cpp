@@ -144,7 +144,7 @@ bool Bundler::send_segment(const Send& send) {
     to = copy.data() + copy.size();
   }
   std::fill_n(to, padding, std::byte{0});
-  packet_builder_.end_plain_packet();
+  packet_builder_.end_packet();
   return true;
 }
 

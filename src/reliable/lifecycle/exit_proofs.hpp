@@ -14,6 +14,7 @@
 #include <map>
 
 #include "link/machine_link.hpp"
+#include "reliable/send/packet_builder.hpp"
 #include "reliable/session/active_session.hpp"
 #include "transport/liveness.hpp"
 #include "wire/exit_notice.hpp"

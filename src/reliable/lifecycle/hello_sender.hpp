@@ -4,6 +4,7 @@
 
 #include "base/rate_limit.hpp"
 #include "reliable/lifecycle/proof_of_life.hpp"
+#include "reliable/send/packet_builder.hpp"
 
 namespace sennit::reliable {
 

@@ -15,7 +15,7 @@ Time true_arrival(const Arrival& arrival, Time now) {
 
 }  // namespace
 
-void Demultiplexer::take(const Arrival& arrival, Time now) {
+void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Time now) {
   if (arrival.bounced) [[unlikely]] {
     if (arrival.too_large) return active_sessions_.path_shrank(arrival.from, now);
     const bool in_own_envelope = paths_.is_own_envelope(arrival.bytes, arrival.from, now);
@@ -79,10 +79,11 @@ void Demultiplexer::take(const Arrival& arrival, Time now) {
     }
     if (input) {
       if (arrival.ecn_marked) input->saw_ecn_mark();
-      input->take(packet);
-      const std::size_t more = input->take_train(rest, packet_bytes);
+      // A packet that has lost an envelope or a hello no longer adjoins the next.
+      if (packet.size() == arrived_bytes) packet = {packet.data(), packet.size() + rest.size()};
+      const std::size_t more = input->take(packet, packet_bytes, opened) - 1;
       statistics_.packets_received += more;
-      rest = rest.subspan(more * packet_bytes);
+      rest = rest.subspan(std::min(more * packet_bytes, rest.size()));
     } else if (wire::is_about_exit(packet)) {
       if (const std::optional<Address> exited = exit_proofs_.take(packet)) paths_.take_notice(*exited, packet);
     } else if (wire::is_heartbeat(packet)) {

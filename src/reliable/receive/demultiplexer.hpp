@@ -34,7 +34,8 @@ class Demultiplexer {
         statistics_(statistics),
         tracer_(tracer) {}
 
-  void take(const Arrival& arrival, Time now);
+  /// `opened` is what a lane or the short path has opened of the arrival, if anything.
+  void take(const Arrival& arrival, const wire::Opened& opened, Time now);
 
  private:
   const Sessions& sessions_;

@@ -23,7 +23,6 @@ bool LaneInput::open() {
   for (std::size_t index = 0; index < lanes.size(); ++index) {
     lanes[index].socket = provider_.open_lane(index);
     if (!lanes[index].socket) return provider_has_lanes_ = false;
-    if (job_key_ != nullptr) lanes[index].cipher = std::make_unique<wire::Cipher>(*job_key_);
   }
   waiting_.reserve(lanes.size() * kSlotsInLane);
   taken_.reserve(lanes.size() * kSlotsInLane);
@@ -37,11 +36,11 @@ void LaneInput::engage(Time now) {
   engaged_ = true;
   bulk_at_ = now;
   if (crew_.working() != 0) call_workers(0, now);
-  const ActiveSession* active = job_key_ != nullptr ? sessions_.active_for(session_id) : nullptr;
+  const ActiveSession* active = sessions_.active_for(session_id);
   if (active == nullptr) return;
-  const auto known = std::ranges::find(keys_.begin(), keys_.end() - 1, session_id, &SessionKey::session_id);
-  std::shift_right(keys_.begin(), known + 1, 1);
-  keys_.front() = {session_id, protection_.incoming_key(*active->session)};
+  const auto known = std::ranges::find(codecs_.begin(), codecs_.end() - 1, session_id, &SessionCodec::session_id);
+  std::shift_right(codecs_.begin(), known + 1, 1);
+  codecs_.front() = {session_id, active->protection.in};
 }
 
 void LaneInput::call_workers(std::size_t wanted, Time now) {
@@ -84,9 +83,20 @@ LaneInput::Read LaneInput::read(Lane& lane) {
   const bool may_read = &lane == lanes_.data() || workers_read_;
   if (!may_read || !lane.socket->receive({&lane.space[index * kSlotBytes], kSlotBytes}, slot.arrival))
     return Read::empty;
-  slot.inspection = Inspection(slot.arrival, lane.cipher.get(), slot.keys);
+  slot.opened = open_arrival(slot);
   outcome = State::filled;
   return Read::filled;
+}
+
+wire::Opened LaneInput::open_arrival(const Slot& slot) {
+  const Arrival& arrival = slot.arrival;
+  const Bytes first = arrival.bytes.first(
+      arrival.packet_bytes != 0 ? std::min(arrival.packet_bytes, arrival.bytes.size()) : arrival.bytes.size());
+  if (arrival.bounced || first.size() < wire::Header::kBytes || !wire::belongs_to_session(first)) return {};
+  const wire::Header header = wire::read_header(first, 0);
+  const auto known = std::ranges::find(slot.codecs, header.session_id, &SessionCodec::session_id);
+  if (known == slot.codecs.end() || header.session_id == 0 || header.has_hello) return {};
+  return known->codec.open(arrival.bytes, first.size());
 }
 
 std::optional<Duration> LaneInput::receive(Time now) {
@@ -186,19 +196,20 @@ void LaneInput::take(const Collected& collected, Time now) {
   carrier_.hand_on(slot.arrival, now);
   // Anything but the packets of an open session may end one, and with it the operation that a copy is for.
   const ActiveSession* active = collected.session_id != 0 ? sessions_.active_for(collected.session_id) : nullptr;
-  const bool shares_copies = active != nullptr && active->session->usable() && slot.inspection.is_complete();
+  const bool is_intact = slot.opened.bytes.size() == slot.arrival.bytes.size() && slot.opened.damaged == 0;
+  const bool shares_copies = active != nullptr && active->session->usable() && is_intact;
   if (!shares_copies) copies_.join();
   const bool has_help = shares_copies && crew_.working() != 0;
   if (has_help) crew_.call(copies_, 0, now);
-  input_.inspected = {&slot.inspection, &copies_, has_help ? std::optional(collected.lane) : std::nullopt};
-  demultiplexer_.take(slot.arrival, now);
+  input_.from_lane = {&copies_, has_help ? std::optional(collected.lane) : std::nullopt};
+  demultiplexer_.take(slot.arrival, slot.opened, now);
 }
 
 void LaneInput::set_taken_free() {
-  input_.inspected = {};
+  input_.from_lane = {};
   copies_.join();
   for (const Collected& taken : taken_) {
-    if (job_key_ != nullptr) lanes_[taken.lane].slots[taken.slot].keys = keys_;
+    lanes_[taken.lane].slots[taken.slot].codecs = codecs_;
     lanes_[taken.lane].states[taken.slot].store(State::free, std::memory_order_release);
   }
   taken_.clear();

@@ -1,6 +1,6 @@
 // Receives while a peer sends by lanes. The work for each byte is shared out, and all else stays with the caller:
 //
-// 1. Any lane reads an arrival into a slot of its own, and verifies or decrypts it.
+// 1. Any lane reads an arrival into a slot of its own, and opens it.
 // 2. The caller puts each session's arrivals back in order, as Juggler does for TCP, and takes them in as usual. One
 //    that is ahead of a gap waits briefly, since lanes overtake each other all the time. A gap that lasts is a loss.
 // 3. The copy of a train to its place is left to the lane that read it. See `RecordReader`.
@@ -19,16 +19,13 @@ namespace sennit::reliable {
 
 class LaneInput final : public lanes::Work {
  public:
-  /// `job_key` is null without encryption.
-  LaneInput(DatagramProvider& provider, lanes::Crew& crew, lanes::SharedCopies& copies, const Secret* job_key,
-            Sessions& sessions, const PacketProtection& protection, const NetworkEstimates& network, PacketInput& input,
-            Carrier& carrier, Demultiplexer& demultiplexer, Statistics& statistics)
+  LaneInput(DatagramProvider& provider, lanes::Crew& crew, lanes::SharedCopies& copies, Sessions& sessions,
+            const NetworkEstimates& network, PacketInput& input, Carrier& carrier, Demultiplexer& demultiplexer,
+            Statistics& statistics)
       : provider_(provider),
         crew_(crew),
         copies_(copies),
-        job_key_(job_key),
         sessions_(sessions),
-        protection_(protection),
         network_(network),
         input_(input),
         carrier_(carrier),
@@ -59,18 +56,21 @@ class LaneInput final : public lanes::Work {
   enum class State : std::uint8_t { free, reading, filled, collected };
   static constexpr std::size_t kSlotsInLane = 16;
   static constexpr std::size_t kSlotBytes = 64 << 10;
-  using Keys = std::array<SessionKey, 4>;
+  struct SessionCodec {
+    std::uint64_t session_id = 0;
+    wire::BurstCodec codec;
+  };
+  using Codecs = std::array<SessionCodec, 4>;
 
   struct Slot {
     Arrival arrival;
-    Inspection inspection;
-    Keys keys;  ///< Those of the sessions that had last sent by lanes when the slot was set free.
+    wire::Opened opened;
+    Codecs codecs;  ///< Those of the sessions that had last sent by lanes when the slot was set free.
   };
   struct alignas(lanes::kApart) Lane {
     std::array<std::atomic<State>, kSlotsInLane> states{};
     alignas(lanes::kApart) std::array<Slot, kSlotsInLane> slots;
     std::unique_ptr<DatagramLane> socket;
-    std::unique_ptr<wire::Cipher> cipher;
     AlignedBytes space = make_aligned_bytes(kSlotsInLane * kSlotBytes);
     Time reads_again_at{};  ///< Set by a worker that has found nothing.
   };
@@ -88,6 +88,8 @@ class LaneInput final : public lanes::Work {
   [[gnu::noinline]] void engage(Time now);
   bool open();
   Read read(Lane& lane);
+  /// Opens the first packets of the slot's arrival, if it has their session's codec.
+  static wire::Opened open_arrival(const Slot& slot);
   void call_workers(std::size_t wanted, Time now);
   void collect(Time now);
   /// When the first of `waiting_` was collected. There must be one.
@@ -101,9 +103,7 @@ class LaneInput final : public lanes::Work {
   DatagramProvider& provider_;
   lanes::Crew& crew_;
   lanes::SharedCopies& copies_;
-  const Secret* job_key_;
   Sessions& sessions_;
-  const PacketProtection& protection_;
   const NetworkEstimates& network_;
   PacketInput& input_;
   Carrier& carrier_;
@@ -116,7 +116,7 @@ class LaneInput final : public lanes::Work {
   bool provider_has_lanes_ = true;  ///< It is true until the provider has been asked.
   Time bulk_at_{};                  ///< When a peer's lanes last brought something.
   Time lent_core_at_{};
-  Keys keys_{};
+  Codecs codecs_{};
   std::vector<Collected> waiting_, taken_;
   Duration last_wait_{};  ///< How long the arrival that was taken in last had been on this machine.
 

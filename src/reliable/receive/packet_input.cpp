@@ -6,84 +6,66 @@ PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
     : rx_(rx),
       active_(rx.active_sessions_.of(peer, now)),
       peer_clock_(rx.sessions_.clock_of(peer)),
-      inspection_(rx.inspected.inspection),
-      reader_(rx.client_, peer, active_.in.position, active_.session->close_reason, rx.inspected.copies),
+      reader_(rx.client_, peer, active_.in.position, active_.session->close_reason, rx.from_lane.copies),
       arrived_(arrived),
-      now_(now) {
-  if (inspection_ && rx.protection_.encrypts() && inspection_->key() != rx.protection_.incoming_key(*active_.session))
-    inspection_ = nullptr;
+      now_(now) {}
+
+std::size_t PacketInput::Run::take(Bytes packets, std::size_t packet_bytes, const wire::Opened& known) {
+  const wire::BurstCodec& codec = active_.protection.in;
+  const bool is_known = known.bytes.data() == packets.data() && known.key == codec.name();
+  const wire::Opened opened = is_known ? known : codec.open(packets, packet_bytes);
+  for (std::size_t index = 0; index < opened.count && active_.session->usable(); ++index) {
+    const ConstBytes rest = opened.bytes.subspan(index * packet_bytes);
+    const ConstBytes packet = rest.first(std::min(packet_bytes, rest.size()));
+    if (!opened.is_intact(index)) {
+      ++rx_.statistics_.dropped_corrupt;
+    } else if (rx_.protection_.admit(packet, 1, active_.protection) == 0) {
+      ++rx_.statistics_.dropped_replayed;
+    } else if (take_intact(packet.first(packet.size() - codec.trailer_bytes())) && opened.train_after(index) != 0) {
+      index += take_train(rest.subspan(packet_bytes), packet_bytes, opened.train_after(index));
+    }
+  }
+  return opened.count;
 }
 
-void PacketInput::Run::take(Bytes packet) {
-  train_.reset();
-  if (!active_.session->usable()) return;
-  const bool is_verified = inspection_ != nullptr && inspection_->has_verified(packet);
-  if (is_verified ? !rx_.protection_.admit(packet, active_.packet_numbers)
-                  : !rx_.protection_.unseal(packet, *active_.session, active_.packet_numbers))
-    return;
+bool PacketInput::Run::take_intact(ConstBytes packet) {
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent()};
   if (!wire::parse(packet, expected, rx_.range_storage_, parsed)) {
     ++rx_.statistics_.dropped_malformed;
-    return;
+    return false;
   }
   if (!is_recent(parsed)) [[unlikely]] {
-    return refuse_old(parsed.header);
+    refuse_old(parsed.header);
+    return false;
   }
   ++sample_.packets;
   active_.session->took_packet = true;
   last_timestamp_ = parsed.header.timestamp;
   active_.in.saw_timestamp(last_timestamp_, arrived_);
-  if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
+  const bool is_in_order = !parsed.data.empty() && take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
+  return is_in_order;
 }
 
-std::size_t PacketInput::Run::take_train(Bytes packets, std::size_t packet_bytes) {
-  if (!train_) return 0;
-  const wire::Header next = *std::exchange(train_, std::nullopt);
-  const std::size_t count = inspection_ != nullptr ? deliver_inspected_train(packets, packet_bytes)
-                                                   : deliver_train(packets, packet_bytes, next);
-  const std::size_t bytes = count * (packet_bytes - rx_.protection_.overhead_bytes());
-  active_.in.reassembly.pass(bytes);
-  sample_.new_bytes += bytes;
-  sample_.packets += count;
-  sample_.leading += count;
-  if (wire::wraps({next.offset, next.offset + bytes})) ++rx_.statistics_.offset_wraps;
-  return count;
-}
-
-std::size_t PacketInput::Run::deliver_train(ConstBytes packets, std::size_t packet_bytes, wire::Header next) {
-  std::size_t count = 0;
-  for (; packets.size() >= packet_bytes && active_.session->usable();
-       packets = packets.subspan(packet_bytes), ++count) {
-    const ConstBytes packet = packets.first(packet_bytes), data = packet.subspan(wire::Header::kBytes);
-    if (!wire::is_intact_with_header(packet, next)) break;
-    deliver(data);
-    next.offset += data.size();
-  }
-  return count;
-}
-
-std::size_t PacketInput::Run::deliver_inspected_train(Bytes packets, std::size_t packet_bytes) {
-  std::size_t count = inspection_->train_at(packets);
-  if (count != 0 && rx_.protection_.encrypts()) {
-    // Their numbers are consecutive. The train ends before a replay, which the general path then counts.
-    const std::uint64_t first = wire::Cipher::number_of(packets.first(packet_bytes));
-    std::size_t fresh = 0;
-    while (fresh < count && active_.packet_numbers.received.accept(first + fresh)) ++fresh;
-    count = fresh;
-  }
-  const std::size_t data_bytes = packet_bytes - rx_.protection_.overhead_bytes();
-  std::size_t done = 0;
-  while (done < count && active_.session->usable()) {
+std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_bytes, std::size_t count) {
+  count = rx_.protection_.admit(packets.first(packet_bytes), count, active_.protection);
+  const std::size_t data_bytes = packet_bytes - rx_.protection_.overhead_bytes(), bytes = count * data_bytes;
+  const std::optional<std::size_t> lane = rx_.from_lane.lane;
+  for (std::size_t done = 0; done < count;) {
     const std::byte* data = &packets[done * packet_bytes + wire::Header::kBytes];
-    const std::optional<std::size_t> lane = rx_.inspected.lane;
     const std::size_t left_to_lane =
         lane ? reader_.read_on_lane({nullptr, data, data_bytes, count - done, packet_bytes}, *lane) : 0;
     if (left_to_lane == 0) deliver({data, data_bytes});
     done += std::max<std::size_t>(left_to_lane, 1);
   }
-  return done;
+  Reassembly& reassembly = active_.in.reassembly;
+  if (wire::wraps({reassembly.in_order(), reassembly.in_order() + bytes})) ++rx_.statistics_.offset_wraps;
+  reassembly.pass(bytes);
+  sample_.new_bytes += bytes;
+  sample_.packets += count;
+  sample_.leading += count;
+  return count;
 }
 
 void PacketInput::Run::deliver(ConstBytes bytes) {
@@ -116,14 +98,17 @@ void PacketInput::Run::refuse_old(const wire::Header& header) {
   rx_.ready_list_.mark_ready(active_);
 }
 
-void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
+bool PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
   const wire::Offset total = reassembly.total(), in_order = reassembly.in_order();
   if (const wire::Offset end = offset + packet.data.size(); packet.header.is_filler && end > reassembly.in_order()) {
     // Filler must never wait in the reassembly for a later record, whose client would take it for the payload.
-    if (end > reassembly.in_order() + active_.in.position.payload_left) return schedule_ack(AckUrgency::now);
+    if (end > reassembly.in_order() + active_.in.position.payload_left) {
+      schedule_ack(AckUrgency::now);
+      return false;
+    }
     reader_.lose_payload();
   }
   const auto kept = reassembly.add(offset, packet.data, rx_.pages_, [&](ConstBytes bytes) { deliver(bytes); });
@@ -158,12 +143,8 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
     if (reassembly.ranges().empty()) active_.in.suspects_overflow = false;
     schedule_ack(AckUrgency::soon);  // The sender may have heard of the gap, and is about to retransmit it.
   }
-  if (offset == in_order && offset == highest && !packet.header.retransmission && !packet.header.has_ack &&
-      (inspection_ != nullptr || !rx_.protection_.encrypts())) {
-    train_ = {
-        .session_id = packet.header.session_id, .offset = reassembly.in_order(), .timestamp = packet.header.timestamp};
-  }
   if (wire::wraps({offset, offset + packet.data.size()})) ++rx_.statistics_.offset_wraps;
+  return offset == in_order && offset == highest;
 }
 
 bool PacketInput::Run::is_striped() {
@@ -309,7 +290,7 @@ void PacketInput::Run::finish() {
 void PacketInput::Run::predict() {
   if (!active_.in.reassembly.ranges().empty()) {
     active_.prediction.withdraw();
-  } else if (learnt_all_ && active_.out.sent() == active_.out.stream.end() && !rx_.protection_.encrypts()) {
+  } else if (learnt_all_ && active_.out.sent() == active_.out.stream.end()) {
     active_.prediction.renew(now_);
   }
 }

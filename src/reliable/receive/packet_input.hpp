@@ -1,8 +1,8 @@
 // The receive path for a run of packets of one session that arrived together.
 //
-// Each packet is verified, its bytes go through reassembly to the client, and its ACK frame goes to the send side. What
-// needs doing only once for the run, such as congestion control, grants, timers and the ACK, waits for `finish`. That
-// is how a merged burst of 44 packets comes to cost little more than its bytes.
+// The packets are opened together. Their bytes go through reassembly to the client, a whole train at a time, and their
+// ACK frames go to the send side. What needs doing only once for the run, such as congestion control, grants, timers
+// and the ACK, waits for `finish`. That is how a merged burst of 44 packets comes to cost little more than its bytes.
 //
 // Invariant: nothing in a packet reaches the client or the session's state before its checksum or tag has been checked,
 // and nothing but its timestamp unless it is known to be younger than the peer timeout.
@@ -12,7 +12,6 @@
 
 #include "reliable/congestion/congestion_monitor.hpp"
 #include "reliable/lifecycle/hello_sender.hpp"
-#include "reliable/receive/inspection.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
 
@@ -43,12 +42,11 @@ class PacketInput {
         tracer_(tracer) {}
 
   /// What `LaneInput` knows of the arrival that it is handing in.
-  struct Inspected {
-    const Inspection* inspection = nullptr;
-    lanes::SharedCopies* copies = nullptr;
-    std::optional<std::size_t> lane;  ///< The lane to leave copies to, if they may be left to any.
+  struct FromLane {
+    lanes::SharedCopies* copies = nullptr;  ///< Null unless it is handing one in.
+    std::optional<std::size_t> lane;        ///< The lane to leave copies to, if they may be left to any.
   };
-  Inspected inspected;
+  FromLane from_lane;
   /// The session whose peer has last been seen to send by lanes, until `LaneInput` resets it to 0.
   std::uint64_t spread_session = 0;
 
@@ -71,15 +69,14 @@ class PacketInput {
   std::vector<wire::Range> range_storage_;  ///< Room for the SACK blocks of the packet that is being parsed.
 };
 
-/// The packets of one session that arrived together. Call `take` for each, and then `finish`.
+/// The packets of one session that arrived together. Call `take` until none is left, and then `finish`.
 class PacketInput::Run {
  public:
   Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now);
 
-  void take(Bytes packet);
-  /// Takes in as many of the next packets as form a train with the one that was taken last, if that came in order and
-  /// left no gap. They can tell nothing that it did not, so they only add their bytes. Returns how many it took.
-  std::size_t take_train(Bytes packets, std::size_t packet_bytes);
+  /// Takes in the first packet, and those that are opened with it. Returns how many that makes. `known` is what has
+  /// been opened of their arrival already, if anything.
+  std::size_t take(Bytes packets, std::size_t packet_bytes, const wire::Opened& known);
   /// Call if a switch has marked the run's packets with ECN's "congestion experienced".
   void saw_ecn_mark() { sample_.ecn_marked = true; }
   void finish();
@@ -88,10 +85,12 @@ class PacketInput::Run {
   /// Learns what the packet shows of the peer's clock, and returns whether it is young enough to be taken in.
   bool is_recent(const wire::SessionPacket& packet);
   void refuse_old(const wire::Header& header);
-  void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
-  /// Each delivers the data of the packets that continue the train, and returns how many those are.
-  std::size_t deliver_train(ConstBytes packets, std::size_t packet_bytes, wire::Header next);
-  std::size_t deliver_inspected_train(Bytes packets, std::size_t packet_bytes);
+  /// Each returns whether the packet was new data that came in order and left no gap, so that a train may follow it.
+  bool take_intact(ConstBytes packet);
+  bool take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
+  /// Takes in up to `count` packets that continue such a packet's train, and returns how many. They can tell nothing
+  /// that it did not, so they only add their bytes.
+  std::size_t take_train(ConstBytes packets, std::size_t packet_bytes, std::size_t count);
   void deliver(ConstBytes bytes);
   /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
@@ -102,7 +101,7 @@ class PacketInput::Run {
   void predict();
   bool is_striped();
   /// Whether the peer's lanes may have overtaken each other, and ours have not put the packets back in order.
-  bool is_unsorted() const { return active_.in.spread && rx_.inspected.inspection == nullptr; }
+  bool is_unsorted() const { return active_.in.spread && rx_.from_lane.copies == nullptr; }
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
@@ -110,15 +109,12 @@ class PacketInput::Run {
   PacketInput& rx_;
   ActiveSession& active_;
   PeerClock& peer_clock_;
-  const Inspection* inspection_;  ///< Null unless a lane has verified packets of the run, under the session's key.
   RecordReader reader_;
   Time arrived_;
   Time now_;
 
   CongestionSample sample_;  ///< What the run's valid packets show about congestion, added up until `finish`.
   wire::Timestamp last_timestamp_ = 0;
-  /// The header that would continue a train, if the last packet was new data, in order, without an ACK frame.
-  std::optional<wire::Header> train_;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
   /// Whether an ACK in this run echoed a new timestamp and proved the peer alive, as the short path requires.

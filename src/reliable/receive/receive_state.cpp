@@ -2,8 +2,8 @@
 
 #include "base/assert.hpp"
 #include "sennit/datagram_provider.hpp"
-#include "wire/cipher.hpp"
 #include "wire/envelope.hpp"
+#include "wire/packet_key.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -20,7 +20,7 @@ constexpr std::size_t kMostSackBlocks = 59;
 constexpr std::size_t kFewSackBlocks = 4;
 static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes + wire::InboxName::kBytes +
                   AckFrame::kPaddingSizeBytes + kMostSackBlocks * AckFrame::kBytesPerSackBlock +
-                  wire::Cipher::kTrailerBytes <
+                  wire::PacketKey::kTrailerBytes <
               ProviderLimits::least_packet_bytes);
 
 }  // namespace

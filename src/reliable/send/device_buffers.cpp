@@ -34,10 +34,10 @@ std::optional<MemoryKey> DeviceBuffers::key_for(ConstBytes payload) const {
   return inside ? std::optional(registration.key) : std::nullopt;
 }
 
-void DeviceBuffers::retire(SentRecord& record) {
+void DeviceBuffers::retire(const SentRecord& record) {
   if (record.loan == 0) return;
   if (record.lent && !packet_builder_.finished(packet_builder_.ticket())) {
-    waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt, std::move(record.snapshot)});
+    waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt});
   } else {
     client_.released(record.loan);
   }
@@ -45,11 +45,10 @@ void DeviceBuffers::retire(SentRecord& record) {
 
 void DeviceBuffers::settle() {
   while (!waiting_.empty() && packet_builder_.finished(waiting_.front().ticket)) {
-    Waiting done = std::move(waiting_.front());
+    const Waiting done = waiting_.front();
     SENNIT_ASSERT((done.loan != 0) != done.key.has_value());
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);
-    if (done.snapshot) snapshots_.give_back(std::move(done.snapshot));
     if (done.loan != 0) client_.released(done.loan);
   }
 }

@@ -16,9 +16,8 @@ namespace sennit::reliable {
 
 class DeviceBuffers {
  public:
-  DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
-                Snapshots& snapshots)
-      : provider_(provider), packet_builder_(packet_builder), client_(client), snapshots_(snapshots) {}
+  DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
+      : provider_(provider), packet_builder_(packet_builder), client_(client) {}
   /// Deregisters all memory from the provider, which may go on to serve another epoch.
   ~DeviceBuffers();
   DeviceBuffers(const DeviceBuffers&) = delete;
@@ -32,8 +31,8 @@ class DeviceBuffers {
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
 
   /// Call when a record has been acknowledged or abandoned. Its payload goes back to the client once the device has
-  /// finished reading it. If that is not yet, its snapshot is taken away, and kept until then.
-  void retire(SentRecord& record);
+  /// finished reading it.
+  void retire(const SentRecord& record);
   /// Releases the payloads and deregisters the keys that the device has finished with since the last call.
   void settle();
   bool waiting() const { return !waiting_.empty(); }
@@ -47,13 +46,11 @@ class DeviceBuffers {
     PacketBuilder::Ticket ticket;
     std::uint64_t loan;  ///< The client's handle of a payload to release when the device is done, or 0 for none.
     std::optional<MemoryKey> key;  ///< The provider's key to deregister when the device is done, if any.
-    Snapshots::Pointer snapshot{};
   };
 
   DatagramProvider& provider_;
   const PacketBuilder& packet_builder_;
   TransportClient& client_;
-  Snapshots& snapshots_;
   std::multimap<const std::byte*, Registration> registered_;
   std::deque<Waiting> waiting_;
 };

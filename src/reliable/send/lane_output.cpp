@@ -26,7 +26,6 @@ bool LaneOutput::open() {
   for (std::size_t index = 0; index < lanes.size(); ++index) {
     lanes[index].socket = provider_.open_lane(index);
     if (!lanes[index].socket) return provider_has_lanes_ = false;
-    if (job_key_ != nullptr) lanes[index].cipher = std::make_unique<wire::Cipher>(*job_key_);
   }
   const std::size_t ring_size = std::bit_ceil(4 * lanes.size() + kBurstsInTurn);
   jobs_ = std::make_unique<Job[]>(ring_size);
@@ -120,34 +119,18 @@ bool LaneOutput::build_next(Lane& lane, Time now) {
 }
 
 std::size_t LaneOutput::build(Lane& lane, const LaneBurst& burst, Time now) {
-  const std::size_t trailer_bytes = lane.cipher ? wire::Cipher::kTrailerBytes : 0;
-  const std::size_t payload_bytes = burst.packet_bytes - wire::Header::kBytes - trailer_bytes;
   wire::Header header = burst.header;
   // The lowest bits may name the adapter.
   const wire::Timestamp late = std::max(wire::timestamp_of(now), header.timestamp) - header.timestamp;
   header.timestamp += late - late % LossDetector::kLanes;
 
-  std::byte* to = lane.staging.get();
-  std::uint64_t number = burst.first_number;
-  for (ConstBytes head(burst.head.data(), burst.head_size), rest = burst.payload; !rest.empty(); head = {}) {
-    const std::size_t packets = head.empty() && !lane.cipher ? rest.size() / payload_bytes : 0;
-    const ConstBytes data = rest.first(std::min(rest.size(), std::max(packets, 1UL) * payload_bytes - head.size()));
-    const Bytes built(to, head.size() + data.size() + std::max(packets, 1UL) * wire::Header::kBytes + trailer_bytes);
-    if (packets != 0) {
-      wire::write_train(built, burst.packet_bytes, header, data.data());
-    } else {
-      wire::write_header(to, header);
-      const bool cipher_copies = lane.cipher && head.empty();
-      std::byte* const body = std::copy_n(head.data(), head.size(), to + wire::Header::kBytes);
-      if (!cipher_copies) std::memcpy(body, data.data(), data.size());
-      if (lane.cipher) lane.cipher->encrypt(burst.key, number++, built, cipher_copies ? data.data() : nullptr);
-      if (!lane.cipher) wire::add_checksum(built);
-    }
-    to += built.size();
-    header.offset += head.size() + data.size();
-    rest = rest.subspan(data.size());
-  }
-  return static_cast<std::size_t>(to - lane.staging.get());
+  const std::size_t bytes = burst.head_size + burst.payload.size(), overhead = burst.codec.overhead_bytes();
+  const std::size_t packets = (bytes - 1) / (burst.packet_bytes - overhead) + 1;
+  const Bytes to(lane.staging.get(), bytes + packets * overhead);
+  ConstBytes head(burst.head.data(), burst.head_size);
+  burst.codec.seal(to, burst.packet_bytes, header, burst.first_number, 0,
+                   [&] { return head.empty() ? burst.payload : std::exchange(head, {}); });
+  return to.size();
 }
 
 bool LaneOutput::send(Lane& lane, Time now) {

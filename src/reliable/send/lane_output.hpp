@@ -17,7 +17,7 @@
 #include "paths/path.hpp"
 #include "reliable/send/send_stream.hpp"
 #include "sennit/statistics.hpp"
-#include "wire/cipher.hpp"
+#include "wire/burst_codec.hpp"
 
 namespace sennit::reliable {
 
@@ -29,8 +29,7 @@ struct LaneBurst {
   std::size_t head_size = 0;
   decltype(SentRecord::head) head{};  ///< The record's head, if the burst begins with that.
   ConstBytes payload{};
-  // With encryption.
-  wire::KeyName key{};
+  wire::BurstCodec codec{};
   std::uint64_t first_number = 0;
 };
 
@@ -39,10 +38,9 @@ class LaneOutput final : public lanes::Work {
   /// A turn on lanes pulls one record of up to so many bursts.
   static constexpr std::size_t kBurstsInTurn = Snapshots::kMostBursts;
 
-  /// `job_key` is null without encryption. `least_bytes` is the backlog from which workers pay.
-  LaneOutput(DatagramProvider& provider, lanes::Crew& crew, const Secret* job_key, std::size_t least_bytes,
-             Statistics& statistics)
-      : provider_(provider), crew_(crew), job_key_(job_key), least_bytes_(least_bytes), statistics_(statistics) {}
+  /// `least_bytes` is the backlog from which workers pay.
+  LaneOutput(DatagramProvider& provider, lanes::Crew& crew, std::size_t least_bytes, Statistics& statistics)
+      : provider_(provider), crew_(crew), least_bytes_(least_bytes), statistics_(statistics) {}
   ~LaneOutput() override { close(); }
 
   /// Waits until no worker is in the provider, and closes its lanes.
@@ -80,7 +78,6 @@ class LaneOutput final : public lanes::Work {
   };
   struct alignas(lanes::kApart) Lane {
     std::unique_ptr<DatagramLane> socket;
-    std::unique_ptr<wire::Cipher> cipher;
     AlignedBytes staging = make_aligned_bytes(ProviderLimits::most_burst_bytes);
     BurstPiece built{};  ///< The packets in `staging` that have yet to be sent, or none.
     Burst burst{};
@@ -99,7 +96,6 @@ class LaneOutput final : public lanes::Work {
 
   DatagramProvider& provider_;
   lanes::Crew& crew_;
-  const Secret* job_key_;
   std::size_t least_bytes_;
   Statistics& statistics_;
   bool idle_ = true;

@@ -6,15 +6,13 @@
 #include "base/assert.hpp"
 #include "providers/burst_cutter.hpp"
 #include "sennit/status.hpp"
-#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 namespace {
 
 constexpr std::size_t kMostWaitingBursts = 64;
 constexpr std::size_t kStagingBytes = 256 << 10;
-constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed together.
-constexpr std::size_t kLeastLentBytes = 256;       // Below this a descriptor costs more than a copy.
+constexpr std::size_t kLeastLentBytes = 256;  // Below this a descriptor costs more than a copy.
 
 ProviderLimits checked(ProviderLimits limits) {
   if (limits.packet_bytes < ProviderLimits::least_packet_bytes || limits.burst_packets == 0 ||
@@ -68,34 +66,15 @@ void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std
   start_packet(departure);
 }
 
-std::size_t PacketBuilder::count_in(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
+Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
   SENNIT_ASSERT(departure.envelope.empty() && most != 0);
-  if (!begin_packet(departure, packet_bytes)) return 0;
+  if (!begin_packet(departure, packet_bytes)) return {};
   Draft& burst = waiting_.back();
   const std::size_t count = std::min(most, burst.most_packets - burst.packets), size = count * packet_bytes;
   burst.packets += count;
   burst.bytes += size;
   waiting_bytes_ += size;
-  return count;
-}
-
-Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most) {
-  const std::size_t size = count_in(departure, packet_bytes, most) * packet_bytes;
-  return size == 0 ? Bytes{} : Bytes{extend(size), size};
-}
-
-std::size_t PacketBuilder::lend_packets(const paths::Departure& departure, std::size_t packet_bytes,
-                                        ConstBytes packets) {
-  const std::size_t count = count_in(departure, packet_bytes, packets.size() / packet_bytes);
-  if (count == 0) return 0;
-  packets = packets.first(count * packet_bytes);
-  if (limits_.needs_registration || !has_room_to_lend()) {
-    add_plain(packets);
-  } else {
-    if (pieces_.back().bytes.empty()) pieces_.pop_back();
-    pieces_.push_back({packets, {}});
-  }
-  return count;
+  return {extend(size), size};
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
@@ -122,12 +101,10 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
   envelope_size_ = departure.envelope.size();
   relay_key_ = departure.relay_key;
   if (envelope_size_ != 0) [[unlikely]] {
-    add_plain(departure.envelope);
+    add(departure.envelope);
   }
   packet_ = &staging_[head_];
   packet_size_ = 0;
-  checksum_ = {};
-  unsummed_ = head_ + wire::kChecksumBytes;
 }
 
 // If the ring has room, this leaves `head_` at its start.
@@ -158,31 +135,13 @@ std::byte* PacketBuilder::extend(std::size_t size) {
   return start;
 }
 
-void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
-  // A packet for a relay is hashed in one piece.
-  if (key && relay_key_ == nullptr && bytes.size() >= kLeastLentBytes && has_room_to_lend()) {
-    sum_staged();
-    checksum_.add(bytes);
-    pieces_.push_back({bytes, *key});
-    packet_size_ += bytes.size();
-  } else if (bytes.size() >= kLeastSummedAsCopied) {
-    sum_staged();
-    checksum_.add_copy(bytes, extend(bytes.size()));
-    unsummed_ = head_;
-  } else {
-    add_plain(bytes);
-  }
-}
-
-void PacketBuilder::sum_staged() {
-  if (head_ != unsummed_) checksum_.add({&staging_[unsummed_], head_ - unsummed_});
-  unsummed_ = head_;
-}
-
-void PacketBuilder::end_packet() {
-  sum_staged();
-  store(packet_, checksum_.value());
-  end_plain_packet();
+bool PacketBuilder::lend(ConstBytes bytes, MemoryKey key) {
+  // The burst needs room for this piece and for a staged one after it. A packet for a relay is hashed in one piece.
+  const bool has_room = pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces;
+  if (!has_room || relay_key_ != nullptr || bytes.size() < kLeastLentBytes) return false;
+  pieces_.push_back({bytes, key});
+  packet_size_ += bytes.size();
+  return true;
 }
 
 void PacketBuilder::bind_to_envelope() {
@@ -191,17 +150,16 @@ void PacketBuilder::bind_to_envelope() {
   }
 }
 
-Bytes PacketBuilder::end_plain_packet() {
+void PacketBuilder::end_packet() {
   SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
   SENNIT_ASSERT(head_ <= staging_bytes_);
   ++waiting_.back().packets;
   waiting_.back().bytes += envelope_size_ + packet_size_;
   waiting_bytes_ += envelope_size_ + packet_size_;
-  return {packet_, packet_size_};
 }
 
 void PacketBuilder::append(ConstBytes bytes) {
-  add_plain(bytes);
+  add(bytes);
   SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
   waiting_.back().bytes += bytes.size();
   waiting_bytes_ += bytes.size();
@@ -214,8 +172,8 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
 
 bool PacketBuilder::add_copy(const paths::Departure& departure, std::size_t packet_bytes, ConstBytes packet) {
   if (!begin_packet(departure, packet_bytes)) return false;
-  if (!packet.empty()) add_plain(packet);
-  end_plain_packet();
+  if (!packet.empty()) add(packet);
+  end_packet();
   bind_to_envelope();
   return true;
 }

@@ -1,9 +1,8 @@
 // Builds packets and hands them to the provider, within whatever limits it declares.
 //
 // Packets for one destination join a burst while they can, which is what UDP segmentation offload takes, and bursts go
-// out together. A packet's bytes are checksummed as they are copied to a ring of staging memory, which is registered if
-// the provider needs that. Bytes in a registered region of the application's are not copied, but named in the burst's
-// gather list.
+// out together. Packets are built in a ring of staging memory, which is registered if the provider needs that. Bytes in
+// a registered region of the application's need not be copied, but may be named in the burst's gather list.
 //
 // Invariant: every packet of a burst but the last is full, and no staged byte is overwritten before its burst finishes.
 // So a packet can be encrypted in place: no device sees its plaintext, or that of a later one.
@@ -11,14 +10,12 @@
 
 #include <cstring>
 #include <deque>
-#include <optional>
 #include <vector>
 
 #include "base/aligned_bytes.hpp"
 #include "paths/path.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "sennit/statistics.hpp"
-#include "wire/checksum.hpp"
 
 namespace sennit::reliable {
 
@@ -46,19 +43,14 @@ class PacketBuilder {
   /// Adds up to `most` whole packets of `packet_bytes` without an envelope, and returns them for the caller to fill in.
   /// They end with their burst. There are none if there is no room until the provider has taken some.
   Bytes add_packets(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most);
-  /// Likewise adds some of these finished packets, and returns how many. They must stay until their burst has finished.
-  std::size_t lend_packets(const paths::Departure& departure, std::size_t packet_bytes, ConstBytes packets);
   /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
-  /// Adds bytes to a packet that will get no checksum.
-  void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
-  /// Adds bytes to the packet and to its checksum. Large ones with a `key` are not copied. Earlier bytes must have been
-  /// filled in.
-  void add(ConstBytes bytes, std::optional<MemoryKey> key);
-  /// Ends the packet with its checksum.
+  void add(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
+  /// Adds registered bytes without a copy, as the packet's last. Returns false if they must be copied after all.
+  bool lend(ConstBytes bytes, MemoryKey key);
+  /// What the packet has in staging memory so far, after any envelope.
+  Bytes staged() const { return {packet_, &staging_[head_]}; }
   void end_packet();
-  /// Ends a packet of plain bytes, and returns it for the caller to seal.
-  Bytes end_plain_packet();
   /// Adds bytes behind the packet that has just ended, which must have left room for them.
   void append(ConstBytes bytes);
   /// Binds the packet that has just ended, with what was appended, to its envelope if it is going to a relay.
@@ -119,11 +111,6 @@ class PacketBuilder {
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(const paths::Departure& departure);
-  /// Counts up to `most` whole packets into a burst, and returns how many.
-  std::size_t count_in(const paths::Departure& departure, std::size_t packet_bytes, std::size_t most);
-  /// Whether the last burst has room for a lent piece, and for the staged one that follows it.
-  bool has_room_to_lend() const { return pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces; }
-  void sum_staged();
   [[gnu::noinline]] bool offer();
   /// Records that the device has finished every burst that it took, except the last `held`.
   void note_finished(std::size_t held);
@@ -152,9 +139,6 @@ class PacketBuilder {
   std::byte* packet_ = nullptr;  ///< The first byte, after any envelope, of the packet that is being built.
   std::size_t envelope_size_ = 0;
   const wire::EnvelopeKey* relay_key_ = nullptr;
-  wire::Checksum checksum_;
-  /// The offset in the staging ring of the first byte of this packet that is not yet in `checksum_`.
-  std::size_t unsummed_ = 0;
   std::size_t packet_size_ = 0;
 };
 

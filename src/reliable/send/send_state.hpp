@@ -31,6 +31,8 @@ class SendState {
   bool must_request() const { return told_demand_ <= limit_; }
   /// Whether `loss_detector.first_loss()` should be sent again now.
   bool must_retransmit() const;
+  /// How many bytes may be retransmitted before the next ACK. Any remainder is enough for a whole packet.
+  std::uint64_t may_retransmit() const { return may_retransmit_; }
   /// The latest of our timestamps that the peer has answered.
   wire::Timestamp highest_echo() const { return echoed_; }
   bool must_probe() const { return must_probe_; }
@@ -135,7 +137,6 @@ class SendState {
   wire::Offset told_spread_ = 0;
   /// The offset up to which the stream had been sent when a turn last left in a bundle.
   wire::Offset bundled_end_ = 0;
-  /// How many bytes may be retransmitted until the next ACK refills this. Any remainder is enough for a whole packet.
   std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;  ///< The timestamp of our latest transmission. Each new one is higher.
   /// The timestamp at which we sent a request for a grant, or a confirmation, that is still unanswered. Otherwise 0.

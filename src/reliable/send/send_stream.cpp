@@ -49,7 +49,6 @@ void SendStream::lose(std::uint64_t loan) {
     SENNIT_ASSERT(!record->changing);
     auto filler = std::make_unique<Snapshot>();
     filler->memory = std::make_unique<std::byte[]>(record->payload.size());
-    filler->lead = {filler->memory.get(), record->payload.size()};
     record->snapshot = std::move(filler);
     record->key.reset();
     record->lost = true;

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <optional>
 
 #include "base/assert.hpp"
@@ -43,10 +42,10 @@ struct SentRecord {
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   wire::Offset end() const { return begin + head_size + payload.size(); }
-  /// The payload's bytes from the `skip`th on, as far as they are contiguous.
+  /// The payload's bytes from the `skip`th on.
   ConstBytes payload_from(std::size_t skip) const {
     SENNIT_ASSERT(snapshot || !changing);
-    return snapshot ? snapshot->from(skip) : payload.subspan(skip);
+    return ConstBytes(snapshot ? snapshot->memory.get() : payload.data(), payload.size()).subspan(skip);
   }
 };
 
@@ -80,27 +79,6 @@ class SendStream {
     const std::size_t skip = offset - record_at(offset).begin;
     if (skip < cursor_->head_size) return {ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip), {}};
     return {cursor_->payload_from(skip - cursor_->head_size), cursor_->key};
-  }
-  /// Calls `take(bytes, key)` for each piece of the range, in order.
-  template <class Take>
-  void read(wire::Range range, Take take) {
-    while (range.size() != 0) {
-      const auto [rest, key] = piece_at(range.begin);
-      const ConstBytes piece = rest.first(std::min<std::uint64_t>(rest.size(), range.size()));
-      take(piece, key);
-      range.begin += piece.size();
-    }
-  }
-
-  /// Copies the last `size` bytes of the stream to `to`. They must begin at the start of a record, and
-  /// hold no train.
-  void copy_last(std::size_t size, std::byte* to) const {
-    for (const SentRecord* record = records_.back(); size != 0; record = record->hook.previous) {
-      size -= record->head_size + record->payload.size();
-      std::memcpy(to + size, record->head.data(), record->head_size);
-      if (!record->payload.empty())
-        std::memcpy(to + size + record->head_size, record->payload_from(0).data(), record->payload.size());
-    }
   }
 
   /// Drops the records that end by this offset, calling `retire(record)` for each first, which takes its snapshot.

@@ -11,7 +11,7 @@ class SentRecords {
  public:
   SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
               LaneOutput& lanes, lanes::SharedCopies& copies)
-      : lanes_(lanes), snapshots_(copies), device_buffers_(provider, packet_builder, client, snapshots_) {}
+      : lanes_(lanes), snapshots_(copies), device_buffers_(provider, packet_builder, client) {}
   ~SentRecords() { lanes_.withdraw_all(); }
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.

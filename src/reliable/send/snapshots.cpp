@@ -29,41 +29,11 @@ Snapshots::Pointer make_block(std::size_t size_class) {
   return snapshot;
 }
 
-ConstBytes copy_to(std::byte* to, ConstBytes bytes) {
-  std::memcpy(to, bytes.data(), bytes.size());
-  return {to, bytes.size()};
-}
-
 }  // namespace
-
-ConstBytes Snapshot::from(std::size_t skip) const {
-  if (skip < lead.size()) return lead.subspan(skip);
-  skip -= lead.size();
-  const std::size_t payload = packet_bytes - wire::Header::kBytes, packet = skip / payload * packet_bytes;
-  return (packet < train.size() ? train.subspan(packet + wire::Header::kBytes, payload) : tail).subspan(skip % payload);
-}
 
 Snapshots::Pointer Snapshots::take(ConstBytes payload) {
   Pointer snapshot = allocate(payload.size());
-  snapshot->lead = copy_to(snapshot->memory.get(), payload);
-  snapshot->train = snapshot->tail = {};
-  return snapshot;
-}
-
-Snapshots::Pointer Snapshots::take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
-                                            const wire::Header& header) {
-  const std::size_t packet_payload = packet_bytes - wire::Header::kBytes;
-  const std::size_t count = (payload.size() - lead_bytes) / packet_payload;
-  Pointer snapshot = allocate(payload.size() + count * wire::Header::kBytes + kCacheLine);
-  std::byte* start = snapshot->memory.get() + lead_bytes;
-  start += -reinterpret_cast<std::uintptr_t>(start) % kCacheLine;
-  const Bytes train{start, count * packet_bytes};
-
-  snapshot->lead = copy_to(snapshot->memory.get(), payload.first(lead_bytes));
-  wire::write_train(train, packet_bytes, header, payload.data() + lead_bytes);
-  snapshot->tail = copy_to(start + train.size(), payload.subspan(lead_bytes + count * packet_payload));
-  snapshot->train = train;
-  snapshot->packet_bytes = packet_bytes;
+  std::memcpy(snapshot->memory.get(), payload.data(), payload.size());
   return snapshot;
 }
 
@@ -72,9 +42,7 @@ Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
   Pointer snapshot = allocate(payload.size());
   std::byte* const to = snapshot->memory.get();
   copies_.share(
-      payload.size(), [&](std::size_t at, std::size_t size) { copy_to(to + at, payload.subspan(at, size)); }, now);
-  snapshot->lead = {snapshot->memory.get(), payload.size()};
-  snapshot->train = snapshot->tail = {};
+      payload.size(), [&](std::size_t at, std::size_t size) { std::memcpy(to + at, &payload[at], size); }, now);
   return snapshot;
 }
 

@@ -1,8 +1,5 @@
 // Private copies of payloads that may change, which are the replies to reads. A retransmission must have the same bytes
 // as the first transmission, or else reads would not take effect in order.
-//
-// Every payload is copied into packets anyway. So where it can, a snapshot holds the payload as a finished train, which
-// is sent from there, and costs no copy of its own. journal/bursts.md has the measurements.
 #pragma once
 
 #include <array>
@@ -10,21 +7,14 @@
 #include <vector>
 
 #include "lanes/shared_copies.hpp"
-#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
-/// The copied bytes are those of `lead`, of the packets of `train`, and of `tail`. Each may be empty.
 struct Snapshot {
   static constexpr std::size_t kNoClass = SIZE_MAX;
 
   std::unique_ptr<std::byte[]> memory;
   std::size_t size_class = kNoClass;  ///< Which of the sizes that are used again `memory` has, if any.
-  ConstBytes lead, train, tail;
-  std::size_t packet_bytes = 0;  ///< The size of each packet of `train`.
-
-  /// The copied bytes from the `skip`th on, as far as they are contiguous.
-  ConstBytes from(std::size_t skip) const;
 };
 
 /// Lends snapshots. A long read needs one for each burst in flight. The heap would give so much memory back to the
@@ -41,9 +31,6 @@ class Snapshots {
   Pointer take(ConstBytes payload);
   /// As `take`, with the help of any workers.
   Pointer take_on_lanes(ConstBytes payload, Time now);
-  /// After its first `lead_bytes`, the payload is cut into as many packets as it fills. The first has this header.
-  Pointer take_as_train(ConstBytes payload, std::size_t lead_bytes, std::size_t packet_bytes,
-                        const wire::Header& header);
   /// This never allocates.
   void give_back(Pointer snapshot);
 

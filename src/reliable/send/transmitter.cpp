@@ -43,14 +43,15 @@ class Transmitter::Turn {
   bool can_go_on() const;
   void send_retransmissions();
   void send_new_data();
-  /// Sends the next new bytes as a train, if they are in the midst of a payload and need nothing but a copy and a
-  /// checksum. Returns whether it sent any.
-  bool send_train();
-  bool may_send_trains() const;
-  wire::Header train_header(wire::Offset offset);
-  /// Gives `changing_` its snapshot. One that is a train holds packets of this turn.
-  void take_snapshot(bool as_train);
-  void take_timestamp();
+  /// Sends as many full packets from the start of the range as one burst takes, unless each needs care of its own.
+  /// Returns whether it sent any.
+  bool send_full_packets(wire::Range range, Carries carries);
+  /// Notes the range as sent in so many packets, and returns the header of the first.
+  wire::Header note_sent(wire::Range range, Carries carries, std::size_t packets);
+  /// Whether the device reads registered payloads in place.
+  bool lends() const { return tx_.packet_builder_.limits().needs_registration && tx_.protection_.may_lend(); }
+  /// Ends the packet that is being built with the range, if the device can read that in place. Returns whether it can.
+  bool lend(wire::Range range, const wire::Header& header);
   /// Whether the next ACK frame is a padded probe or answer.
   bool pads() const { return active_.padding.pads(); }
   /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
@@ -75,9 +76,6 @@ class Transmitter::Turn {
   std::size_t packets_ = 0;
   /// The signed hello that follows each packet of this turn. Empty unless the session's confirmation is pending.
   std::vector<std::byte> hello_;
-  SentRecord* changing_ = nullptr;  ///< The last record with a payload, while that still needs a snapshot.
-  ConstBytes built_;                ///< The packets in that snapshot which have yet to be sent.
-  wire::Offset built_offset_ = 0;   ///< The stream offset of the first of them.
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool on_lanes_ = false;
@@ -103,7 +101,6 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
   }
   send_retransmissions();
   if (sent_retransmission_ && on_lanes_) tx_.packet_builder_.flush();  // Or the lanes' bursts would overtake them.
-  if (changing_ != nullptr) take_snapshot(may_send_trains());
   send_new_data();
   const bool has_news = sent_new_data_ && !(on_lanes_ && can_go_on() && out_.peer_knows_of(backlog_));
   if (!sent_ack_ &&
@@ -160,8 +157,8 @@ bool Transmitter::Turn::send_on_lane() {
                         .head_size = head_size,
                         .head = record.head,
                         .payload = payload,
-                        .key = tx_.protection_.outgoing_key(*active_.session),
-                        .first_number = tx_.protection_.take_numbers(packets, active_.packet_numbers)};
+                        .codec = active_.protection.out,
+                        .first_number = tx_.protection_.take_numbers(packets, active_.protection)};
   timestamp_ = 0;
   if (!tx_.records_.lanes().add(burst, record)) return false;
   record.on_lanes = sent_new_data_ = true;
@@ -209,14 +206,13 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
     const bool has_urgent_room =
         out_.may_overdraw(lone_payload) && out_.stream.end() - out_.sent() < room + lone_payload;
     if (!has_room && !has_urgent_room) break;
-    if (changing_ != nullptr && client.backlog(active_.peer).bytes == 0) break;
     const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
-    if (changing_ != nullptr && has_room) take_snapshot(false);
     SentRecord* record = tx_.records_.pull(out_.stream, client, active_.peer, payload_room);
     if (record == nullptr) break;
-    if (record->changing) changing_ = record;
+    if (Snapshots& snapshots = tx_.records_.snapshots(); record->changing)
+      record->snapshot = on_lanes_ ? snapshots.take_on_lanes(record->payload, now_) : snapshots.take(record->payload);
     end_.draws_response |= record->draws_response;
-    if (!tx_.protection_.encrypts()) tx_.records_.lend_to_device(*record);
+    if (lends()) tx_.records_.lend_to_device(*record);
   }
   backlog_ = client.backlog(active_.peer).bytes;
 }
@@ -224,91 +220,68 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
 void Transmitter::Turn::send_retransmissions() {
   while (out_.must_retransmit()) {
     wire::Range range = out_.loss_detector.first_loss();
+    range.end = std::min(range.end, range.begin + out_.may_retransmit() + payload_ - 1);
+    // The oldest bytes may need spare copies, or to go alone.
+    const bool is_oldest = range.begin == out_.stream.acknowledged();
+    if (!is_oldest && send_full_packets(range, Carries::retransmission)) continue;
     range.end = std::min(range.end, range.begin + payload_);
     const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A small tail shares its packet with the ACK frame.
     const bool alone = !pads() && ack_fits_after(range);
     if (!send_packet(range, Carries::retransmission, alone, is_filler)) return;
-    ++tx_.statistics_.retransmissions;
-    tx_.tracer_.trace(TraceEvent::retransmission, active_.peer, range.size());
-    sent_retransmission_ = true;
-    for (int left = range.begin == out_.stream.acknowledged() ? tx_.proof_of_life_.spare_copies(active_, now_) : 0;
-         left > 0; --left)
+    for (int left = is_oldest ? tx_.proof_of_life_.spare_copies(active_, now_) : 0; left > 0; --left)
       send_packet(range, Carries::copy, false, is_filler);
   }
 }
 
 void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
-    if ((on_lanes_ && send_on_lane()) || send_train()) continue;
+    if (on_lanes_ && send_on_lane()) continue;
+    const wire::Offset end = on_lanes_ ? out_.stream.record_at(out_.sent()).end() : out_.stream.end();
+    if (send_full_packets({out_.sent(), end}, Carries::new_data)) continue;
     wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     const bool is_filler = out_.stream.has_filler_from(range.begin) && out_.stream.cut_at_filler(range);
     // A probe that is overdue travels alone, in case only packets of the least size get through.
     const bool ends_turn = !(pads() && out_.must_probe()) && ack_fits_after(range);
     if (!send_packet(range, Carries::new_data, ends_turn, is_filler)) return;
-    sent_new_data_ = true;
   }
 }
 
-bool Transmitter::Turn::may_send_trains() const {
-  return !tx_.protection_.encrypts() && hello_.empty() && departure_.envelope.empty() && !jammed_ &&
-         !out_.stream.has_filler_from(out_.sent());
-}
-
-void Transmitter::Turn::take_snapshot(bool as_train) {
-  SentRecord& record = *std::exchange(changing_, nullptr);
-  Snapshots& snapshots = tx_.records_.snapshots();
-  if (on_lanes_) {
-    record.snapshot = snapshots.take_on_lanes(record.payload, now_);
-    return;
-  }
-  if (!as_train || record.payload.size() < 2 * payload_) {
-    record.snapshot = snapshots.take(record.payload);
-    return;
-  }
-  const wire::Offset begin = record.end() - record.payload.size();
-  const std::size_t lead_bytes = payload_ - (begin - out_.sent()) % payload_;
-  built_offset_ = begin + lead_bytes;
-  record.snapshot =
-      snapshots.take_as_train(record.payload, lead_bytes, active_.mtu.packet_bytes(), train_header(built_offset_));
-  record.lent = true;
-  built_ = record.snapshot->train;
-}
-
-bool Transmitter::Turn::send_train() {
+bool Transmitter::Turn::send_full_packets(wire::Range range, Carries carries) {
+  const bool needs_care =
+      !hello_.empty() || !departure_.envelope.empty() || lends() || out_.stream.has_filler_from(range.begin);
+  if (range.size() < payload_ || needs_care || jammed_) return false;
   const std::size_t packet_bytes = active_.mtu.packet_bytes();
-  const wire::Offset offset = out_.sent();
-  if (out_.stream.end() - offset < payload_ || !may_send_trains()) return false;
-  SENNIT_ASSERT(wire::Header::kBytes + payload_ == packet_bytes);
-  std::size_t count = 0;
-  if (!built_.empty() && offset == built_offset_) {
-    count = tx_.packet_builder_.lend_packets(departure_, packet_bytes, built_);
-    built_ = built_.subspan(count * packet_bytes);
-    built_offset_ += count * payload_;
-  } else {
-    const auto [data, key] = out_.stream.piece_at(offset);
-    if (key || data.size() < payload_) return false;
-    const Bytes train = tx_.packet_builder_.add_packets(departure_, packet_bytes, data.size() / payload_);
-    count = train.size() / packet_bytes;
-    if (count != 0) wire::write_train(train, packet_bytes, train_header(offset), data.data());
-  }
-  jammed_ = count == 0;
+  SENNIT_ASSERT(tx_.protection_.overhead_bytes() + payload_ == packet_bytes);
+  const Bytes packets = tx_.packet_builder_.add_packets(departure_, packet_bytes, range.size() / payload_);
+  jammed_ = packets.empty();
   if (jammed_) return false;
-  packets_ += count;
-  out_.sent_new(count * payload_, timestamp_);
-  sent_new_data_ = true;
+  const std::size_t count = packets.size() / packet_bytes;
+  const wire::Header header = note_sent({range.begin, range.begin + count * payload_}, carries, count);
+  tx_.protection_.seal(packets, packet_bytes, header, 0, out_.stream, active_.protection);
   return true;
 }
 
-wire::Header Transmitter::Turn::train_header(wire::Offset offset) {
-  take_timestamp();
-  return {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp_};
-}
-
-// Not done before a packet is built, since turns that find no room come faster than the clock ticks, and would run
-// ahead of it.
-void Transmitter::Turn::take_timestamp() {
+wire::Header Transmitter::Turn::note_sent(wire::Range range, Carries carries, std::size_t packets) {
+  packets_ += packets;
+  // Not taken before a packet is built, since turns that find no room come faster than the clock ticks, and would run
+  // ahead of it.
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
+  if (carries == Carries::retransmission) {
+    out_.sent_retransmission(range.size(), timestamp_);
+    tx_.statistics_.retransmissions += packets;
+    for (std::size_t left = packets; left != 0; --left)
+      tx_.tracer_.trace(TraceEvent::retransmission, active_.peer, range.size() / packets);
+    sent_retransmission_ = true;
+  } else if (carries == Carries::new_data && range.size() != 0) {
+    out_.sent_new(range.size(), timestamp_);
+    sent_new_data_ = true;
+  }
+  return {.session_id = active_.ids.outgoing,
+          .offset = range.begin,
+          .timestamp = timestamp_,
+          .retransmission = carries != Carries::new_data && range.size() != 0,
+          .has_hello = !hello_.empty()};
 }
 
 bool Transmitter::Turn::ack_fits_after(wire::Range range) const {
@@ -332,26 +305,29 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
     jammed_ = true;
     return false;
   }
-  ++packets_;
-  take_timestamp();
-  if (carries == Carries::retransmission) {
-    out_.sent_retransmission(range.size(), timestamp_);
-  } else if (carries == Carries::new_data && range.size() != 0) {
-    out_.sent_new(range.size(), timestamp_);
-  }
-
-  wire::write_header(packet_builder.extend(wire::Header::kBytes),
-                     {.session_id = active_.ids.outgoing,
-                      .offset = range.begin,
-                      .timestamp = timestamp_,
-                      .has_ack = with_ack,
-                      .retransmission = carries != Carries::new_data && range.size() != 0,
-                      .has_hello = !hello_.empty(),
-                      .is_filler = is_filler});
+  wire::Header header = note_sent(range, carries, 1);
+  header.has_ack = with_ack;
+  header.is_filler = is_filler;
+  packet_builder.extend(wire::Header::kBytes);
   if (with_ack) add_ack(range, carries);
-  tx_.protection_.seal(packet_builder, out_.stream, range, with_ack, *active_.session, active_.packet_numbers);
+  if (!lend(range, header)) {
+    const std::size_t frame_bytes = packet_builder.staged().size() - wire::Header::kBytes;
+    packet_builder.extend(range.size() + active_.protection.out.trailer_bytes());
+    const Bytes packet = packet_builder.staged();
+    tx_.protection_.seal(packet, packet.size(), header, frame_bytes, out_.stream, active_.protection);
+  }
+  packet_builder.end_packet();
   if (!hello_.empty()) packet_builder.append(hello_);
   packet_builder.bind_to_envelope();
+  return true;
+}
+
+bool Transmitter::Turn::lend(wire::Range range, const wire::Header& header) {
+  if (range.size() == 0 || !lends()) return false;
+  const auto [piece, key] = out_.stream.piece_at(range.begin);
+  if (!key || piece.size() < range.size() || !tx_.packet_builder_.lend(piece.first(range.size()), *key)) return false;
+  wire::write_header(tx_.packet_builder_.staged().data(), header);
+  wire::add_checksum(tx_.packet_builder_.staged(), piece.first(range.size()));
   return true;
 }
 

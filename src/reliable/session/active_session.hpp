@@ -36,7 +36,7 @@ class ActiveSession {
   Confirmation confirmation;
   /// The timer that repeats our first hello, or our FIN. It runs for as long as one of those is unanswered.
   ProbeTimeout handshake_timer;
-  PacketProtection::Numbers packet_numbers;
+  PacketProtection::State protection;
 
   /// Call when a packet of the session has left or arrived. It puts off the time at which this object is taken back.
   void note_packet(Time now) { last_packet_at_ = now; }

@@ -25,6 +25,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   if (session.active != nullptr) [[likely]] {
     return *session.active;
   }
+  PacketProtection::State protection = protection_.resume(session);  // It may run out of memory.
   liveness_.watch(peer, now);
   ActiveSession& active = pool_.take();
   SENNIT_ASSERT(active.session == nullptr && !ReadyList::lists(active));
@@ -33,7 +34,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   active.session = &session;
   active.ids = sessions_.ids_of(session);
   active.note_packet(now);
-  active.packet_numbers = protection_.resume(session);
+  active.protection = std::move(protection);
   session.active = &active;
   rewind(active, now);
   active.out.set_withheld(dormant(peer, now));
@@ -44,7 +45,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
 ActiveSession& ActiveSessions::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   sessions_.open(peer, hello);
   ActiveSession* lent = sessions_[peer].active;
-  PacketProtection::restart(sessions_[peer], lent != nullptr ? &lent->packet_numbers : nullptr);
+  protection_.restart(sessions_[peer], lent != nullptr ? &lent->protection : nullptr);
   return of(peer, now);
 }
 
@@ -119,7 +120,7 @@ void ActiveSessions::give_back(ActiveSession& active) {
   ready_list_.forget(active);
   grants_.forget(active.in.credit);
   active.in.reassembly.drop_waiting(pages_);
-  PacketProtection::suspend(*active.session, active.packet_numbers);
+  PacketProtection::suspend(*active.session, active.protection);
   active = {};
   pool_.give_back(active);
 }

@@ -1,0 +1,74 @@
+#include "wire/burst_codec.hpp"
+
+namespace sennit::wire {
+namespace {
+
+Bytes packet_at(Bytes packets, std::size_t packet_bytes, std::size_t index) {
+  return packets.subspan(index * packet_bytes, std::min(packet_bytes, packets.size() - index * packet_bytes));
+}
+
+/// The packets that are full, which are all or all but the last.
+PacketRun full_packets(Bytes packets, std::size_t packet_bytes, std::size_t count) {
+  return {packets.data(), packet_bytes, count * packet_bytes == packets.size() ? count : count - 1};
+}
+
+}  // namespace
+
+void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
+                         std::span<const std::byte* const> bodies) const {
+  if (key_) {
+    const PacketRun run = full_packets(packets, packet_bytes, bodies.size());
+    if (run.count != 0) key_.seal(run, number, bodies.first(run.count));
+    if (run.count != bodies.size())
+      key_.seal(packet_at(packets, packet_bytes, run.count), number + run.count, bodies.back());
+    return;
+  }
+  for (std::size_t index = 0; index < bodies.size(); ++index) {
+    const Bytes packet = packet_at(packets, packet_bytes, index), body = packet.subspan(Header::kBytes);
+    if (bodies[index] == body.data()) {
+      add_checksum(packet);
+    } else {
+      Checksum checksum;
+      checksum.add(packet.first(Header::kBytes).subspan(kChecksumBytes));
+      store(packet.data(), checksum.add_copy({bodies[index], body.size()}, body.data()).value());
+    }
+  }
+}
+
+std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::size_t count) const {
+  std::array<bool, Opened::kMostPackets> authentic{};
+  const PacketRun run = full_packets(packets, packet_bytes, count);
+  if (key_ && run.count != 0) key_.open(run, authentic);
+  if (key_ && run.count != count) authentic[run.count] = key_.open(packet_at(packets, packet_bytes, run.count));
+  std::uint64_t damaged = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    const bool is_intact = key_ ? authentic[index] : checksum_holds(packet_at(packets, packet_bytes, index));
+    damaged |= std::uint64_t{!is_intact} << index;
+  }
+  return damaged;
+}
+
+[[gnu::flatten]] Opened BurstCodec::open(Bytes packets, std::size_t packet_bytes) const {
+  Opened opened{.bytes = {}, .count = 1, .key = name_};
+  Header next = packets.size() >= Header::kBytes ? read_header(packets, 0) : Header{};
+  for (; opened.count < Opened::kMostPackets && opened.count * packet_bytes < packets.size(); ++opened.count) {
+    const ConstBytes packet = packet_at(packets, packet_bytes, opened.count);
+    if (packet.size() < overhead_bytes() || !belongs_to_session(packet)) break;
+    next.offset += packet_bytes - overhead_bytes();
+    const Header header = read_header(packet, next.offset);
+    if (header.session_id != next.session_id || header.has_hello) break;
+    const bool continues = header == next && packet.size() == packet_bytes && !header.has_ack &&
+                           !header.retransmission && !header.is_filler &&
+                           (!key_ || PacketKey::number_of(packet) ==
+                                         PacketKey::number_of(packet_at(packets, packet_bytes, opened.count - 1)) + 1);
+    opened.continuing |= std::uint64_t{continues} << opened.count;
+    next = header;
+  }
+  packets = packets.first(std::min(packets.size(), opened.count * packet_bytes));
+  opened.bytes = packets;
+  opened.damaged = verify(packets, packet_bytes, opened.count);
+  opened.continuing &= ~(opened.damaged | opened.damaged << 1);
+  return opened;
+}
+
+}  // namespace sennit::wire
