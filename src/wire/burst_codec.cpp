@@ -1,5 +1,7 @@
 #include "wire/burst_codec.hpp"
 
+#include "base/random.hpp"
+
 namespace sennit::wire {
 namespace {
 
@@ -13,6 +15,10 @@ PacketRun full_packets(Bytes packets, std::size_t packet_bytes, std::size_t coun
 }
 
 }  // namespace
+
+BurstCodec::BurstCodec(const Secret& job_key, const KeyName& name)
+    : key_(job_key, name),
+      key_id_(mix(name.sender_nonce + mix(name.receiver_nonce + mix(name.sender_incarnation))) | 1) {}
 
 void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
                          std::span<const std::byte* const> bodies) const {
@@ -49,7 +55,7 @@ std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::s
 }
 
 [[gnu::flatten]] Opened BurstCodec::open(Bytes packets, std::size_t packet_bytes) const {
-  Opened opened{.bytes = {}, .count = 1, .key = name_};
+  Opened opened{.bytes = {}, .count = 1, .key_id = key_id_};
   Header next = packets.size() >= Header::kBytes ? read_header(packets, 0) : Header{};
   for (; opened.count < Opened::kMostPackets && opened.count * packet_bytes < packets.size(); ++opened.count) {
     const ConstBytes packet = packet_at(packets, packet_bytes, opened.count);

@@ -22,7 +22,7 @@ struct Opened {
 
   ConstBytes bytes;  ///< The packets that it has dealt with, intact or not.
   std::size_t count = 0;
-  KeyName key{};
+  std::uint64_t key_id = 0;
   std::uint64_t damaged = 0, continuing = 0;  ///< One bit for each packet, from the lowest.
 
   bool is_intact(std::size_t index) const { return (damaged >> index & 1) == 0; }
@@ -36,9 +36,10 @@ class BurstCodec {
   /// Makes one that adds checksums.
   BurstCodec() = default;
   /// Makes one that encrypts.
-  BurstCodec(const Secret& job_key, const KeyName& name) : key_(job_key, name), name_(name) {}
+  BurstCodec(const Secret& job_key, const KeyName& name);
 
-  const KeyName& name() const { return name_; }
+  /// Tells its key from any other. It is 0 if it has none.
+  std::uint64_t key_id() const { return key_id_; }
   std::size_t trailer_bytes() const { return key_ ? PacketKey::kTrailerBytes : 0; }
   /// The bytes of each packet that are header and trailer.
   std::size_t overhead_bytes() const { return Header::kBytes + trailer_bytes(); }
@@ -82,7 +83,7 @@ class BurstCodec {
   std::uint64_t verify(Bytes packets, std::size_t packet_bytes, std::size_t count) const;
 
   PacketKey key_;
-  KeyName name_;
+  std::uint64_t key_id_ = 0;
 };
 
 }  // namespace sennit::wire

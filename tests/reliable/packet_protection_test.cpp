@@ -51,7 +51,7 @@ TEST_F(EncryptedSession, ThatIsReplacedWhileActiveGetsTheNewKeys) {
   ++session.peer_nonce;
   protection.restart(session, &state);
   EXPECT_TRUE(accepts(0));
-  EXPECT_EQ(state.out.name(), (wire::KeyName{10, 21, 1, 2}));
+  EXPECT_EQ(state.out.key_id(), wire::BurstCodec(key, {10, 21, 1, 2}).key_id());
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 struct SealedBurst : ::testing::TestWithParam<bool> {
   using Packets = std::vector<std::byte>;
   static constexpr std::size_t kPacketBytes = 512;
+  static constexpr KeyName kKeyName{1, 2, 3, 4};
   static constexpr Header kFirst{.session_id = 7, .offset = (Offset{1} << 48) - 600, .timestamp = 1ULL << 50};
 
   /// Seals so many stream bytes from the `skip`th on, which come in pieces of `piece_bytes`.
@@ -27,7 +28,7 @@ struct SealedBurst : ::testing::TestWithParam<bool> {
     return first;
   }
 
-  const BurstCodec codec = GetParam() ? BurstCodec(Secret::from_text("key"), {1, 2, 3, 4}) : BurstCodec();
+  const BurstCodec codec = GetParam() ? BurstCodec(Secret::from_text("key"), kKeyName) : BurstCodec();
   const std::size_t payload = kPacketBytes - codec.overhead_bytes();
 };
 
@@ -40,7 +41,7 @@ TEST_P(SealedBurst, HasThePacketsThatWouldBeBuiltOneByOneWhateverItsPieces) {
     header.offset += index * payload;
     write_header(packet.data(), header);
     std::memcpy(&packet[Header::kBytes], data.data(), data.size());
-    GetParam() ? PacketKey(Secret::from_text("key"), codec.name()).seal(packet, 5 + index) : add_checksum(packet);
+    GetParam() ? PacketKey(Secret::from_text("key"), kKeyName).seal(packet, 5 + index) : add_checksum(packet);
     expected = join(expected, packet);
   }
   for (const std::size_t piece_bytes : {1UL, 100UL, payload - 1, payload, payload + 1, 3 * payload / 2, 1UL << 16})
@@ -90,7 +91,7 @@ TEST_P(SealedBurst, EndsItsTrainAtAnyOtherHeaderOrNumber) {
   for (std::size_t bit = 8 * kChecksumBytes; bit < 8 * Header::kBytes; ++bit) {
     Packets other = third;
     other[bit / 8] ^= std::byte{1} << bit % 8;
-    GetParam() ? PacketKey(Secret::from_text("key"), codec.name()).seal(other, 7) : add_checksum(other);
+    GetParam() ? PacketKey(Secret::from_text("key"), kKeyName).seal(other, 7) : add_checksum(other);
     EXPECT_EQ(train_before(other), 1U) << bit;
   }
 }

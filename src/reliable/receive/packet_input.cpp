@@ -12,7 +12,7 @@ PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
 
 std::size_t PacketInput::Run::take(Bytes packets, std::size_t packet_bytes, const wire::Opened& known) {
   const wire::BurstCodec& codec = active_.protection.in;
-  const bool is_known = known.bytes.data() == packets.data() && known.key == codec.name();
+  const bool is_known = known.bytes.data() == packets.data() && known.key_id == codec.key_id();
   const wire::Opened opened = is_known ? known : codec.open(packets, packet_bytes);
   for (std::size_t index = 0; index < opened.count && active_.session->usable(); ++index) {
     const ConstBytes rest = opened.bytes.subspan(index * packet_bytes);
