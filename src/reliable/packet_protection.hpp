@@ -23,8 +23,7 @@ class PacketProtection {
     wire::ReplayWindow received;  ///< Which of the peer's recent packet numbers have been seen.
   };
 
-  PacketProtection(bool encrypt, const Secret& job_key, std::uint64_t incarnation)
-      : job_key_(encrypt ? std::optional(job_key) : std::nullopt), incarnation_(incarnation) {}
+  PacketProtection(bool encrypt, const Secret& job_key, std::uint64_t incarnation);
 
   /// Whether a device may send a payload from where it lies, which it cannot if that must be encrypted.
   bool may_lend() const { return !job_key_; }
