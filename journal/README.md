@@ -169,3 +169,4 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
+- [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.
