@@ -67,9 +67,8 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
 }
 
 void add_share(CLI::App& command, const char* name, double& share, const char* help) {
-  command
-      .add_option_function<double>(
-          name, [&share](double percent) { share = percent / 100; }, help)
+  command.add_option_function<double>(
+             name, [&share](double percent) { share = percent / 100; }, help)
       ->check(CLI::Range(0.0, 100.0));
 }
 

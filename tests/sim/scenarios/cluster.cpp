@@ -95,7 +95,7 @@ Cluster::Cluster(const ScenarioOptions& options, Node nodes)
   }
 }
 
-std::uint64_t Cluster::total(std::uint64_t Statistics::*counter, Node first) const {
+std::uint64_t Cluster::total(std::uint64_t Statistics::* counter, Node first) const {
   std::uint64_t sum = 0;
   for (Node node = first; node < size(); ++node) sum += members_[node]->process().statistics().*counter;
   return sum;
