@@ -1,8 +1,12 @@
 #include "wire/aes_gcm/aes_gcm.hpp"
 
 #include <gtest/gtest.h>
+#include <openssl/crypto.h>
+
+#include <cstdlib>
 
 #include "base/random.hpp"
+#include "base/try_allocating.hpp"
 
 namespace sennit::wire {
 namespace {
@@ -61,6 +65,34 @@ TEST_P(AesGcmImplementation, RefusesAnyFlippedBitInTheHeaderTextTagOrNonce) {
       part[bit / 8] ^= std::byte{1} << bit % 8;
     }
   }
+}
+
+/// How many more allocations OpenSSL may make on this thread. If it is negative, they have no limit.
+thread_local int openssl_allowance = -1;
+// OpenSSL takes these only before its first allocation.
+const int kOpenSslIsRationed = CRYPTO_set_mem_functions(
+    [](std::size_t size, const char*, int) -> void* {
+      if (openssl_allowance == 0) return nullptr;
+      if (openssl_allowance > 0) --openssl_allowance;
+      return std::malloc(size);
+    },
+    [](void* memory, std::size_t size, const char*, int) { return std::realloc(memory, size); },
+    [](void* memory, const char*, int) { std::free(memory); });
+
+// A lane does its work within `try_allocating`, so any other exception would end the process.
+TEST(AesGcmByOpenSsl, RunsOutOfMemoryInTheOneWayThatALaneSurvives) {
+  ASSERT_EQ(kOpenSslIsRationed, 1);
+  const std::array<std::byte, AesGcm::Associated::extent> header{};
+  const AesGcm::Tag expected = AesGcm::make_openssl({})->encrypt(7, header, {}, nullptr);
+  int allowed = 0;
+  for (bool had_enough = false; !had_enough; ++allowed) {
+    const std::unique_ptr<AesGcm> gcm = AesGcm::make_openssl({});
+    openssl_allowance = allowed;
+    EXPECT_NO_THROW(had_enough = try_allocating([&] { gcm->encrypt(7, header, {}, nullptr); })) << allowed;
+    openssl_allowance = -1;
+    ASSERT_EQ(gcm->encrypt(7, header, {}, nullptr), expected) << allowed;
+  }
+  EXPECT_GT(allowed, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Available, AesGcmImplementation, testing::Values("ipsec-mb", "openssl"));

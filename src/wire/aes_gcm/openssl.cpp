@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <new>
 #include <vector>
 
 #include "sennit/status.hpp"
@@ -56,7 +57,8 @@ class OpenSslGcm final : public AesGcm {
       const std::lock_guard lock(owner_.mutex_);
       if (owner_.spare_.empty()) {
         context_.reset(EVP_CIPHER_CTX_new());
-        require(context_ && EVP_CIPHER_CTX_copy(context_.get(), owner_.context_.get()) == 1);
+        // A copy can lack only memory. A lane takes that for a lost packet, and could not survive any other error.
+        if (!context_ || EVP_CIPHER_CTX_copy(context_.get(), owner_.context_.get()) != 1) throw std::bad_alloc();
         owner_.spare_.reserve(++owner_.copies_);
       } else {
         context_ = std::move(owner_.spare_.back());
