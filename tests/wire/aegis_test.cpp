@@ -41,7 +41,7 @@ struct PublishedVector {
   std::string associated, plain, cipher, tag;
   std::string key = "10010000000000000000000000000000", number = "1000020000000000";
 
-  Aegis::Key key_bytes() const { return load<Aegis::Key>(unhex(key).data()); }
+  Aegis::Key key_bytes() const { return load<Aegis::Key>(unhex(key + std::string(16, '0')).data()); }
   Text sealed() const { return unhex(associated + cipher + number + tag); }
 };
 
@@ -114,7 +114,7 @@ TEST_P(AegisCode, RefusesTheSpecificationsForgeriesInEveryLane) {
 
 TEST_P(AegisCode, AFlippedBitFailsItsOwnPacketAndNoOther) {
   constexpr std::size_t kHeaderBytes = 26, kPacketBytes = kHeaderBytes + 77 + kAegisTrailerBytes;
-  const auto key = load<Aegis::Key>(draw(16).data());
+  const auto key = load<Aegis::Key>(draw(sizeof(Aegis::Key)).data());
   Text sealed = draw(kEveryWidth * kPacketBytes);
   code().seal(key, {sealed.data(), kPacketBytes, kEveryWidth}, kHeaderBytes, nullptr);
   for (std::size_t bit = 0; bit < 8 * sealed.size(); ++bit) {
@@ -131,7 +131,7 @@ TEST_P(AegisCode, FollowsTheSpecificationAtEverySizeAndTouchesNothingElse) {
   constexpr std::size_t kHeaderBytes = 26;
   const Text pool = draw(2 * kLargestBody);
   for (std::size_t size = 0; size <= kLargestBody; ++size) {
-    const auto key = load<Aegis::Key>(draw(16).data());
+    const auto key = load<Aegis::Key>(draw(sizeof(Aegis::Key)).data());
     const std::size_t packet_bytes = kHeaderBytes + size + kAegisTrailerBytes, stride = packet_bytes + size % 3;
     Text packets((kEveryWidth - 1) * stride + packet_bytes, std::byte{0x5a}), sealed = packets, opened = packets;
     const PacketRun run{packets.data(), packet_bytes, kEveryWidth, stride};
@@ -179,8 +179,8 @@ TEST_F(AegisAgainstLibsodium, TheSpecificationAsWeReadItGivesItsBytesAtEverySize
   ASSERT_GE(reinterpret_cast<int (*)()>(dlsym(library, "sodium_init"))(), 0);
   const auto raw = [](auto& bytes) { return reinterpret_cast<Byte*>(bytes.data()); };
   for (std::size_t size = 0; size <= kLargestBody; ++size) {
-    Text key = draw(16), header = draw(26), plain = draw(size), cipher(size), tag(32);
-    std::array<std::uint64_t, 2> nonce{random.next(), 0};
+    Text key = draw(sizeof(Aegis::Key)), header = draw(26), plain = draw(size), cipher(size), tag(32);
+    std::array<std::uint64_t, 2> nonce{random.next(), load<std::uint64_t>(&key[16])};
     ASSERT_EQ(encrypt(raw(cipher), raw(tag), nullptr, raw(plain), size, raw(header), header.size(), nullptr, raw(nonce),
                       raw(key)),
               0);

@@ -16,11 +16,11 @@ namespace sennit::wire {
 
 class PlainAegis {
  public:
-  /// The nonce is the number and 8 zero bytes.
-  PlainAegis(const std::array<std::byte, 16>& key_bytes, std::uint64_t number, ConstBytes associated,
+  /// The key is the first 16 of `key_bytes`. The nonce is the number and the other 8.
+  PlainAegis(const std::array<std::byte, 24>& key_bytes, std::uint64_t number, ConstBytes associated,
              ConstBytes plain) {
     const auto key = load<Block>(key_bytes.data());
-    const Block nonce = number;
+    const Block nonce = number | Block{load<std::uint64_t>(&key_bytes[16])} << 64;
     const auto c0 = load<Block>("\x00\x01\x01\x02\x03\x05\x08\x0d\x15\x22\x37\x59\x90\xe9\x79\x62");
     const auto c1 = load<Block>("\xdb\x3d\x18\x55\x6d\xc2\x2f\xf1\x20\x11\x31\x42\x73\xb5\x28\xdd");
     s_ = {key ^ nonce, c1, c0, c1, key ^ nonce, key ^ c0, key ^ c1, key ^ c0};

@@ -3,7 +3,7 @@
 // journal/aegis.md says why Sennit has this one cipher of its own.
 //
 // A packet is a header, which is the associated data, then a body, a number of 8 bytes and the tag. The nonce is the
-// number and 8 zero bytes.
+// number and the last 8 bytes of `Key`.
 #pragma once
 
 #include <array>
@@ -18,7 +18,9 @@ namespace sennit::wire {
 /// The cipher in one set of instructions. Its functions keep no state, and touch no byte outside the packets and
 /// bodies.
 struct Aegis {
-  using Key = std::array<std::byte, 16>;
+  /// The cipher's key of 16 bytes, and the 8 that end each nonce. Those differ between sessions, whose numbers do not,
+  /// so that one guess at a key cannot be tried against many sessions at once.
+  using Key = std::array<std::byte, 24>;
   static constexpr std::size_t kNumberBytes = 8, kTagBytes = 16;
 
   std::string_view instructions;

@@ -175,11 +175,11 @@ class Group {
       std::memcpy(at + lane * stride_, reinterpret_cast<const std::byte*>(&vector) + lane * sizeof(Block),
                   sizeof(Block));
   }
-  SENNIT_AEGIS_TARGET Vector nonces() const {
+  SENNIT_AEGIS_TARGET Vector nonces(const Aegis::Key& key) const {
     std::array<Block, kLanes> blocks;
 #pragma GCC unroll 4
     for (std::size_t lane = 0; lane < kLanes; ++lane)
-      blocks[lane] = Block{load<long long>(number() + lane * stride_), 0};
+      blocks[lane] = Block{load<long long>(number() + lane * stride_), load<long long>(&key[sizeof(Block)])};
     return Lanes::join(blocks);
   }
 
@@ -213,7 +213,7 @@ class Group {
   /// Enc or Dec for each block of the bodies, between Init and Finalize. Returns the tags.
   template <bool Seals>
   SENNIT_AEGIS_TARGET Vector transform(const Aegis::Key& key, const Sources<kLanes>& from) const {
-    State<Lanes> state(Lanes::spread(load<Block>(key.data())), nonces());
+    State<Lanes> state(Lanes::spread(load<Block>(key.data())), nonces(key));
     absorb_headers(state);
     const std::size_t whole = whole_blocks_of(body_bytes_);
     for (std::size_t at = 0; at < whole; at += kRateBytes) {
