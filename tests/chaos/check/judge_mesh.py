@@ -440,8 +440,8 @@ def completions(record, life, verdict):
         rows.flaws[every[life.failed[every]]] & MISREPORTED == 0,
         life.tell(every[life.failed[every]], "it names another peer"),
     )
-    # A wrong key is expected only of a peer that has begun to end, and a cancellation only of a receive or at our own
-    # end.
+    # A wrong key is expected only of a peer that has begun to end, and a cancellation only of a receive, at our own
+    # end, or of a write or atomic whose target has begun to exit.
     dying = np.array([NEVER] + [other.dying for other in record.lives])[rows.life[every]]
     expected = (
         life.ok[every]
@@ -453,6 +453,9 @@ def completions(record, life, verdict):
         rows.kind[every] == RECEIVE, rows.code[every] == CANCELED, rows.code[every] == CODES.index("try_again")
     )
     expected |= (rows.code[every] == BAD_KEY) & (rows.done[every] > dying)
+    exits = np.array([False] + [other.how == "exit" for other in record.lives])[rows.life[every]]
+    changes_memory = np.isin(rows.kind[every], (WRITE, MARK, FETCH))
+    expected |= (rows.code[every] == CANCELED) & changes_memory & exits & (rows.done[every] > dying)
     verdict.check(14, expected, life.tell(every, "nothing explains this code"))
     if life.dying > record.truth["end"]:
         own = every[rows.kind[every] != RECEIVE]

@@ -5,7 +5,7 @@ import hashlib
 
 ENVELOPE, HEADER, TRAILER, HELLO = 65, 26, 24, 105
 KIND, SESSION_ID, SOURCE_IP, SAMPLE = 12, slice(4, 12), slice(27, 31), slice(700, 740)
-IS_SESSION, IS_ENVELOPE, HAS_HELLO = 0, 8, 0x40
+IS_SESSION, IS_ENVELOPE, IS_BUNDLE, HAS_HELLO = 0, 8, 10, 0x40
 DELIVER, FORWARD, RELAYED = range(3)
 
 
@@ -18,7 +18,8 @@ class Repeats:
         purpose = payload[KIND] >> 4 if len(payload) > ENVELOPE and payload[KIND] & 15 == IS_ENVELOPE else None
         packet = payload if purpose is None else payload[ENVELOPE:]
         digest = hashlib.blake2b(packet, digest_size=16).digest()
-        if len(payload) > 1000:
+        # Zeros fill up a bundle's segment behind its packets. They are no ciphertext.
+        if len(payload) > 1000 and not (packet[KIND] & 15 == IS_BUNDLE and len(packet.rstrip(b"\0")) < SAMPLE.stop):
             self.take_sample(packet[SAMPLE], digest, purpose == RELAYED and payload[SOURCE_IP] != sender_ip)
         # On the way to a relay the session's id is masked.
         if purpose in (None, DELIVER, RELAYED) and len(packet) >= HEADER + TRAILER and packet[KIND] & 15 == IS_SESSION:
