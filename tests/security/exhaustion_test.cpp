@@ -107,6 +107,9 @@ TEST_P(Exhaustion, RunningOutOfDescriptorsIsAnError) { raise_limit(RLIMIT_NOFILE
 TEST_P(Exhaustion, RunningOutOfAddressSpaceIsAnError) {
   if (mapped_bytes() > std::size_t{1} << 40) GTEST_SKIP() << "a sanitizer dies when it cannot map its own memory";
   raise_limit(RLIMIT_AS, 64 << 10, mapped_bytes);
+  if (!settings.encrypt) return;
+  settings.cipher = CipherChoice::aes_gcm;  // Only its keys need memory.
+  raise_limit(RLIMIT_AS, 64 << 10, mapped_bytes);
 }
 
 // Shared memory counts as a file, and the kernel answers one that is too large with a signal.
