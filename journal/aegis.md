@@ -93,3 +93,31 @@ and a site that needs AES-GCM for its rules may well need OpenSSL's. `sennit inf
 
 libsodium gives only the tag of 256 bits, and ours of 128 cannot be computed from that. So the tests have a plain implementation that gives both. libsodium vouches for its text and its long tag at every size up to 9,000 bytes,
 and it vouches for every width at those sizes. The specification's vectors check the short tag directly, in every lane.
+
+## The review of nonces, keys and tags
+
+A model that wrote neither the cipher nor [the one data path](one-data-path.md) read both, in order to break them. It is no outside audit.
+
+| question | what it found |
+|---|---|
+| Is it the published algorithm? | Yes. Each step and the nine vectors were compared with the draft's text. A partial block reaches at most 15 bytes into a trailer of 24, and writes them back unchanged. |
+| Can a nonce repeat? | No way was found. Every seal takes its numbers from `take_numbers`, which raises the endpoint's floor at once. A refused burst has spent its numbers, a bundle carries finished packets, and a retransmission is sealed afresh. Each direction, session and epoch has its own key. |
+| Can the suite be lowered, or AEGIS be forced on a process? | No. A session's own nonce is always one that its endpoint made, so without the offer it has AES-GCM. The key's label and name both depend on the suite. |
+| Are tags compared in constant time? | Yes. In g++ 12's code for each x86 width, each lane's verdict is one `sete`, with no branch before it. |
+| Can unverified or replayed bytes land? | No way was found. The short path, trains and the general path all follow `open` and the replay window. What a lane has opened counts only under the same key. A train that begins with a replay is not taken. |
+| Can a device see plaintext? | No. Staged bytes are sealed before any flush, an encrypting endpoint lends nothing, and one whose transport throws is given up without a flush. |
+| Do keys outlast their lanes? | Yes, since each burst and slot has a copy. That copy stays in memory until it is overwritten. |
+
+It changed two things.
+
+- **Nonces ended in zeros.** Most sessions begin at the same few numbers, so one guess at a key could be tried against all recorded sessions at once. A billion sessions would have left 98 bits of the 128.
+  The last 8 bytes of each nonce now come from the derivation, which had them to spare. That costs one load for each group, which was not timed.
+- **OpenSSL's lack of memory on a lane would have ended the process.** A thread copies the key's context at its first packet, and a failure threw an error that no worker catches.
+
+Two things remain.
+
+- **AES-GCM now costs memory for each active session:** 2.2 KB with ipsec-mb and 5.0 KB with OpenSSL, besides the 1,376 bytes that each has. An idle one still has 64. `sennit sim peers --peers 4096 --loss 1` took 9.8 MB with AEGIS, and 19.0 MB with ipsec-mb.
+  The test's limit is 16.8 MB, so it would fail on a processor without AES instructions. OpenSSL's share could be halved by keeping no context that is only copied.
+- **A connecting session has a codec for checksums.** All four callers of the transmitter, the short path and the demultiplexer check that the session is open first, and the simulator asserts it. No type enforces it.
+
+The trials `tapped` and `sealed_bundles` raised two alarms, and both were [errors of the checks](replaced-tests.md#the-cipher-and-the-one-data-path). Fresh seeds of the simulator, encrypted and mixed, and two recorded loads with 32 faults raised none.

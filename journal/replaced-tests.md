@@ -401,3 +401,28 @@ Three recorded trials, among them `Trial.EveryPromiseHoldsUnderFaults`, broke P4
 
 `Survival.SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines` failed under the address sanitizer, since seed 500000008 used up its 60 s of processor time. Without the sanitizer that seed ends with no violation after 16 s, and with the same trace after 14 s on a86206d6.
 The simulator is exact, so a call that never returns does so in every build. The plain build runs the same seeds and keeps its 60 s. A build with sanitizers now has 300 s.
+
+## The cipher and the one data path
+
+A model that wrote neither change judged these.
+
+| test | verdict |
+|---|---|
+| `AesGcmImplementation`, `PacketBuilder`, `Wiretap` | As strict. Only calls were renamed. |
+| `ShortPath`, `Train` | Stricter. Each now runs with and without encryption. |
+| `Train.HasThePackets...` and `EndsAtAnyDamage...` | As strict, as `SealedBurst.*`. Those flip every bit too, in both modes. |
+| `Train.InASnapshot...` | Rightly deleted with its mechanism. Changing payloads are still carried through loss. |
+| `EncryptedSession` | As strict. The count of replays is checked exactly in `long_pause_test.cpp`. |
+| `Incast.CollapsesUnderTheNaivePolicy` | **Weaker.** It went with the fixed policy, and no test now shows that the incast can break anything. The tests of the product's own incasts are unchanged. |
+| `Flood.FillsMemoryUnderTheNaivePolicy` | As strict. Its limits are unchanged. |
+| The mutants `ignores_tags`, `no_checksum` and `lanes_repeat_a_nonce` | As strict. The last now repeats numbers between bursts, and `SealedBurst` checks those within one. |
+| `Suites.AnIntroductionIsTurnedDownOnlyIfTheChoicesDiffer` | Sound. Its bound rose from 80 to 120 µs before its first commit. The time is virtual, the protocol needs five crossings of 20 µs, and a sixth fails. Pairs that agree must still need only one. |
+| `Exhaustion.RunningOutOfAddressSpaceIsAnError` | It had silently stopped running AES-GCM, whose keys are the ones that need memory. It now runs both ciphers. |
+| The tap's count of repeated ciphertexts | Weaker under AEGIS, whose key stream depends on the header. Its comparison of nonces and tags is not, and nor is the simulator's. |
+
+The same model corrected two checks of the recorded trials. Nobody else has checked these yet.
+
+- **The tap took the padding of bundles for a repeated ciphertext.** `tapped` with seed 73103 counted 51. A second run, which kept the packets, counted 36, and each was 40 zeros behind the packets of a segment. No nonce came twice.
+  The tap now skips a sample only if its packet is a segment, and holds only zeros from the sample's last byte on.
+- **The judge did not know that a write or atomic fails as `canceled` while its target exits,** as [exits.md](../docs/internals/exits.md) says. That gave 36 alarms in that trial and `sealed_bundles`.
+  It now accepts that code only for those operations, once their target has begun to exit. The same records then showed none of these alarms.
