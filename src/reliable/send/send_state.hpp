@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "reliable/loss/ack_policy.hpp"
-#include "reliable/loss/fixed_policy.hpp"
 #include "reliable/loss/loss_detector.hpp"
 #include "reliable/loss/network_estimates.hpp"
 #include "reliable/loss/probe_timeout.hpp"
@@ -16,10 +15,8 @@ namespace sennit::reliable {
 class SendState {
  public:
   SendState() = default;
-  /// `network`, `jitter` and `fixed_policy` must outlive it. With a fixed policy, grants and measured timeouts are
-  /// ignored.
-  SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
-            const FixedPolicy* fixed_policy = nullptr);
+  /// `network` and `jitter` must outlive it.
+  SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now);
 
   SendStream stream;
   LossDetector loss_detector;
@@ -34,6 +31,8 @@ class SendState {
   bool must_request() const { return told_demand_ <= limit_; }
   /// Whether `loss_detector.first_loss()` should be sent again now.
   bool must_retransmit() const;
+  /// How many bytes may be retransmitted before the next ACK. Any remainder is enough for a whole packet.
+  std::uint64_t may_retransmit() const { return may_retransmit_; }
   /// The latest of our timestamps that the peer has answered.
   wire::Timestamp highest_echo() const { return echoed_; }
   bool must_probe() const { return must_probe_; }
@@ -113,7 +112,6 @@ class SendState {
   bool idle() const { return stream.acknowledged() == stream.end(); }
   /// Whether the whole stream is acknowledged, no timer is running, and no request for a grant is outstanding.
   bool finished() const { return idle() && next_deadline() == kNever && must_request(); }
-  bool has_fixed_policy() const { return fixed_policy_ != nullptr; }
   const RttEstimator& rtt() const { return rtt_; }
 
  private:
@@ -130,7 +128,6 @@ class SendState {
 
   NetworkEstimates* network_ = nullptr;
   Random* jitter_ = nullptr;
-  const FixedPolicy* fixed_policy_ = nullptr;
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
@@ -140,7 +137,6 @@ class SendState {
   wire::Offset told_spread_ = 0;
   /// The offset up to which the stream had been sent when a turn last left in a bundle.
   wire::Offset bundled_end_ = 0;
-  /// How many bytes may be retransmitted until the next ACK refills this. Any remainder is enough for a whole packet.
   std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;  ///< The timestamp of our latest transmission. Each new one is higher.
   /// The timestamp at which we sent a request for a grant, or a confirmation, that is still unanswered. Otherwise 0.
