@@ -27,9 +27,7 @@ struct Scenario {
   std::vector<std::string> cases = {""};
   /// So does each of these. All but kDebian are labelled `latest`.
   std::vector<std::string> versions = {kDebian};
-  /// Roughly how long it takes. This is no limit: long scenarios start first.
-  int seconds = 5;
-  /// How many cores it keeps busy, up to kOwnCores, or kWholeMachine or kAlone.
+  /// How many cores it needs at once, up to kOwnCores, or kWholeMachine or kAlone.
   int cores = 1;
   /// What goes wrong, if the bug is still open. The script is then expected to fail.
   std::string open = {};

@@ -6,7 +6,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "collective_hides_loss_from_flusher", .script = "SENNIT_INTERFACE=lo job 50 -n 2 -- late_flusher"},
 
     // No flush succeeds for an inject to a dead peer, although another thread flushes too.
-    {.name = "flush_succeeds_for_lost_inject", .seconds = 20, .script = "two_flushers"},
+    {.name = "flush_succeeds_for_lost_inject", .script = "two_flushers"},
 
     // An interrupt must end a wait with no completion, also if it comes just after a completion.
     {.name = "interrupt_lost_behind_completion",

@@ -6,7 +6,6 @@ static const sennit::test::Scenarios kTable{
      .script = "control write_for_unmet_life; write_for_unmet_life address"},
 
     {.name = "restarted_keeps_earlier_holders_message",
-     .seconds = 10,
      .script = "control restart_at_strangers_address; restart_at_strangers_address address"},
 
     {.name = "tally_mixes_computations", .script = "control accumulate_twice; accumulate_twice rounded"},

@@ -18,11 +18,9 @@ static const sennit::test::Scenarios kTable{
     {.name = "own_pause_puts_error_off", .script = "paused_waiter 7000 2300"},
     {.name = "long_own_pause_puts_error_off",
      .cases = {"8800", "10200"},
-     .seconds = 20,
      .open = "A waiter that was paused for nearly all of the 10 s listens for its peer before it reports an error",
      .script = "paused_waiter 100 $1"},
     {.name = "late_own_pause_puts_error_off",
-     .seconds = 20,
      .open = "A waiter that was paused from second 5.5 to 9.5 listens for its peer before it reports an error",
      .script = "paused_waiter 5500 4000"},
 
@@ -63,10 +61,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A machine has 600 idle sessions with six hubs. The port of one is then blocked both ways.
-    {.name = "tcp_blocked_port_is_reported_late",
-     .seconds = 30,
-     .open = "Over tcp, the errors take 15 s or more",
-     .script = R"sh(
+    {.name = "tcp_blocked_port_is_reported_late", .open = "Over tcp, the errors take 15 s or more", .script = R"sh(
       trial() {
         export NETLAB=$1 SENNIT_PROVIDERS=$1 SENNIT_INTERFACE=eth0
         lab 2 clean
@@ -87,7 +82,7 @@ static const sennit::test::Scenarios kTable{
 
     // 4,800 sessions between two machines rely on their heartbeats. One process after another stops, on both sides, so
     // that some of them have been speaking for their machines. Only what waits for those may fail, and it must in time.
-    {.name = "no_process_speaks_for_its_machine", .cases = {"udp", "tcp"}, .seconds = 40, .script = R"sh(
+    {.name = "no_process_speaks_for_its_machine", .cases = {"udp", "tcp"}, .script = R"sh(
       lab 2 clean
       export SENNIT_PROVIDERS=$1 SENNIT_INTERFACE=eth0
       start() { netlab on $1 sh -c 'echo $$ >$0; exec "$@"' "${@:2}"; }

@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "four_byte_write_lands_twice", .seconds = 20, .cores = 3, .script = R"sh(
+    {.name = "four_byte_write_lands_twice", .cores = 3, .script = R"sh(
       attempt() (
         mkdir "$1" && cd "$1" || exit 2
         timeout 30 word_taker 0 "$2" &

@@ -3,11 +3,10 @@
 
 static const sennit::test::Scenarios kTable{
     // A partition of under 5 s must fail nothing, however many other peers are dead.
-    {.name = "dead_peers_starve_live_ones", .seconds = 20, .script = "ulimit -n 8192; master_of_dead"},
+    {.name = "dead_peers_starve_live_ones", .script = "ulimit -n 8192; master_of_dead"},
 
     // The trial of dead_peers_starve_live_ones, on one core, where three busy loops soon starve its workers.
     {.name = "dead_peers_starve_on_busy_core",
-     .seconds = 20,
      .cores = 4,
      .open = "A process with thousands of dead peers gives live ones up if it must wait for its core",
      .script = R"sh(
@@ -21,7 +20,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // What is posted 3 s after a partition has healed must succeed.
-    {.name = "lapsed_session_stays_awake", .seconds = 30, .script = R"sh(
+    {.name = "lapsed_session_stays_awake", .script = R"sh(
       control py 40 lapsed_session.py plain
       logged sennit sim faults --mode drawn --seed 1000642163554; has 0 VIOLATION
       py 40 lapsed_session.py one-way
@@ -35,7 +34,6 @@ static const sennit::test::Scenarios kTable{
 
     // As older_wait_fails_new_peer, with an outage that outlasts the older receive's 10 s.
     {.name = "expired_wait_fails_new_peer",
-     .seconds = 20,
      .open = "An operation that has had no usable path for 10 s takes newer ones with it, although their peer has only "
              "just started, into an outage of under 5 s",
      .script = "control py 40 late_peer.py 0.5 older 4.5; py 40 late_peer.py 6.3 older 4.5"},
@@ -52,6 +50,5 @@ static const sennit::test::Scenarios kTable{
 
     {.name = "bounces_are_heard_on_further_flows",
      .cases = {"whole closed", "broken closed", "silent unknown"},
-     .seconds = 10,
      .script = R"sh(is "$(timeout 45 bouncing_peer $1)" "peer_unreachable $2")sh"},
 };

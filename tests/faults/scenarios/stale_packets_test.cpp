@@ -45,6 +45,5 @@ static const sennit::test::Scenarios kTable{
 
     // A limit: a machine whose clocks all stood still may take an old packet. It takes none twice, and goes on.
     {.name = "stopped_clocks_hide_old_packet",
-     .seconds = 15,
      .script = "SENNIT_INTERFACE=lo SENNIT_PROVIDERS=udp timeout 100 suspended before all-clocks"},
 };

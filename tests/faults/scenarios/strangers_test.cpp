@@ -51,20 +51,15 @@ static const sennit::test::Scenarios kTable{
       all_right
     )sh"},
 
-    {.name = "restarts_swap_ports_in_range",
-     .cases = {"udp", "tcp"},
-     .seconds = 170,
-     .cores = 2,
-     .script = kRestartsInRange},
+    {.name = "restarts_swap_ports_in_range", .cases = {"udp", "tcp"}, .cores = 2, .script = kRestartsInRange},
     {.name = "restart_in_range_joins_late",
      .cases = {"tcp 5"},
-     .seconds = 40,
      .cores = 2,
      .open = "It takes about 9 s",
      .script = kRestartsInRange},
 
     // The ranks of one machine crash, and that machine is given to another job with the same key and range of ports.
-    {.name = "dead_ranks_sends_reach_next_job", .seconds = 25, .cores = 2, .script = R"sh(
+    {.name = "dead_ranks_sends_reach_next_job", .cores = 2, .script = R"sh(
       lab 3
       export SENNIT_PORT=20000-20099
       trial() {
@@ -86,7 +81,7 @@ static const sennit::test::Scenarios kTable{
       trial trial "$SENNIT_KEY"
     )sh"},
 
-    {.name = "new_teams_message_has_no_sender", .seconds = 60, .cores = 2, .script = R"sh(
+    {.name = "new_teams_message_has_no_sender", .cores = 2, .script = R"sh(
       trial() {
         export NETLAB=lab$1 SENNIT_LOG=off
         lab 4
@@ -101,7 +96,7 @@ static const sennit::test::Scenarios kTable{
       trial 0 50
     )sh"},
 
-    {.name = "lost_members_number_reaches_new_team", .seconds = 30, .script = R"sh(
+    {.name = "lost_members_number_reaches_new_team", .script = R"sh(
       lab 2
       for host in 0 1; do netlab on $host mount -t tmpfs tmpfs /var/tmp; done
       SENNIT_PORT=20000-20019 machines 2 7000 0 -n 2 --restart 9999 -- slow_server >>"$log" 2>errors

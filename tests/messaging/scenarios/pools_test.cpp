@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "readers_fill_owners_memory", .seconds = 60, .cores = sennit::test::kAlone, .script = R"sh(
+    {.name = "readers_fill_owners_memory", .cores = sennit::test::kAlone, .script = R"sh(
       lab 2 clean
       netlab on 0 region_owner >grown &
       control within 30 test -s owner
@@ -13,7 +13,7 @@ static const sennit::test::Scenarios kTable{
       holds "$(<grown)" '<=' 64
     )sh"},
 
-    {.name = "short_outage_stops_whole_machine", .seconds = 40, .cores = sennit::test::kOwnCores, .script = R"sh(
+    {.name = "short_outage_stops_whole_machine", .cores = sennit::test::kOwnCores, .script = R"sh(
       lab 3 shallow
       netlab on 0 stream_source source &
       netlab on 2 stream_source untouched &
@@ -34,13 +34,13 @@ static const sennit::test::Scenarios kTable{
      .cases = {"shm", "udp"},
      .script = "SENNIT_PROVIDERS=$1 inject_after_flood"},
 
-    {.name = "c_counter_misses_refused_request", .seconds = 10, .script = R"sh(
+    {.name = "c_counter_misses_refused_request", .script = R"sh(
       must counted_refusal
       control job 40 -n 2 -- counted_sends 30000
       job 40 -n 2 -- counted_sends 50000
     )sh"},
 
-    {.name = "many_writers_fail_at_busy_target", .seconds = 60, .cores = sennit::test::kOwnCores, .script = R"sh(
+    {.name = "many_writers_fail_at_busy_target", .cores = sennit::test::kOwnCores, .script = R"sh(
       needs "20,000 descriptors" ulimit -n 20000
       export SENNIT_PROVIDERS=udp
       trial() {

@@ -6,7 +6,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "acks_starve_sends", .cases = {"send", "atomic"}, .cores = 2, .script = "busy_producer $1 8192"},
 
     // Five million sends to a healthy peer succeed if they are posted at once.
-    {.name = "deep_send_queue_ends_session", .seconds = 40, .cores = 2, .script = "deep_queue shm,udp 5000000"},
+    {.name = "deep_send_queue_ends_session", .cores = 2, .script = "deep_queue shm,udp 5000000"},
 
     // A message that its sender has had to hold is received within 2 s, although later ones stream past it.
     {.name = "held_message_starves",
@@ -18,7 +18,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "unmatched_sends_stop_atomics", .script = "together unmatched_sends inject send"},
 
     // Four senders die while their receiver is paused for 11 s. Another sender must not have to wait for the dead.
-    {.name = "dead_senders_grant_stalls_others", .seconds = 30, .script = R"sh(
+    {.name = "dead_senders_grant_stalls_others", .script = R"sh(
       lab 3 wire
       export WORLD_SIZE=6 MASTER_ADDR=h0 MASTER_PORT=7000
       for rank in 0 {2..5} 1; do RANK=$rank netlab on $((rank > 2 ? 2 : rank)) timeout 60 dying_writers &>out$rank & done

@@ -29,7 +29,7 @@ static const std::string kCrashOffPath = R"sh(
 
 static const sennit::test::Scenarios kTable{
     // Two ranks of a job exchange a message while the first adapter of one is unplugged.
-    {.name = "first_adapter_dead", .cases = {"met", "strangers"}, .seconds = 20, .script = R"sh(
+    {.name = "first_adapter_dead", .cases = {"met", "strangers"}, .script = R"sh(
       RAILS=2 lab 3 clean
       SENNIT_INTERFACE=eth0,eth1 machines 3 7000 60 -n 3 -- "$python" "$here/first_message.py" $tmp $1
       for host in 0 1 2; do control within 40 test -e ready$host; done
@@ -41,13 +41,9 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A job goes on by a detour or a second adapter, and then a rank is killed. Its sender must get the proof.
-    {.name = "crash_off_direct_path_is_late",
-     .cases = {"direct", "detour", "adapter"},
-     .seconds = 20,
-     .script = kCrashOffPath},
+    {.name = "crash_off_direct_path_is_late", .cases = {"direct", "detour", "adapter"}, .script = kCrashOffPath},
     {.name = "attempt_behind_detour_misses_crash",
      .cases = {"detour"},
-     .seconds = 20,
      .open = "Behind a detour, a send to a crashed process with which there is no session takes the whole timeout",
      .script = kCrashOffPath + "await 2 2 '^ENDED peer_exited'"},
 
@@ -56,7 +52,6 @@ static const sennit::test::Scenarios kTable{
 
     // As first_adapter_dead_without_table, where a machine's second address does not follow from its first.
     {.name = "first_adapter_dead_on_irregular_rails",
-     .seconds = 20,
      .open = "Two processes that have never spoken cannot meet while a first adapter is dead, if they have no job's "
              "address table and their machines' adapters are not numbered alike",
      .script = kWithoutTable + R"sh(

@@ -55,7 +55,7 @@ static const sennit::test::Scenarios kTable{
       SENNIT_PROVIDERS=shm,$3 runs_night $2
     )sh"},
 
-    {.name = "wrong_adapter_is_named", .seconds = 15, .script = R"sh(
+    {.name = "wrong_adapter_is_named", .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; dead_end 0 out 192.0.2.2/24; dead_end 1 out 192.0.2.3/24
       SENNIT_INTERFACE=out SLOTS=1 logged under_mpirun mpi_load rounds 1

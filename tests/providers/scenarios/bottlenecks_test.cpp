@@ -22,7 +22,6 @@ static const std::string kPairs = R"sh(
 static const sennit::test::Scenarios kTable{
     {.name = "tcp_backlog_gives_up_live_peers",
      .cases = {"loss", "slow"},
-     .seconds = 40,
      .open = "Probes wait behind the data in the connection for longer than the peer timeout",
      .script = kPairs + R"sh(
       trial() {
@@ -41,7 +40,6 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "policer_gives_up_live_peers",
-     .seconds = 50,
      .open = "Senders do not slow down behind a rate limit of 400 KB/s that has no queue",
      .script = kPairs + R"sh(
       shaper() { shape 1600kbit 30kb; }
@@ -54,7 +52,6 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "link_that_slows_gives_up_live_peers",
-     .seconds = 75,
      .open = "Some pairs fail when their fast link slows to 700 kbit/s",
      .script = kPairs + R"sh(
       always() { shape 700kbit 200kb; pairs 1 4000000; }
@@ -65,7 +62,6 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "tcp_new_black_hole_fails_distant_transfer",
-     .seconds = 70,
      .open = "Probes wait behind the data in a fresh connection's slow start",
      .script = kPairs + R"sh(
       trial() {
@@ -81,7 +77,6 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     {.name = "tcp_short_cut_fails_distant_transfer",
-     .seconds = 70,
      .open = "Probes wait behind the data in a fresh connection's slow start",
      .script = kPairs + R"sh(
       trial() {

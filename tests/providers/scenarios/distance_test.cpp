@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "tcp_never_connects_far_away", .seconds = 80, .script = R"sh(
+    {.name = "tcp_never_connects_far_away", .script = R"sh(
       trial() {
         export NETLAB=$1$2 SENNIT_PROVIDERS=shm,$1
         lab 2; control netlab delay $(($2 * 500))

@@ -21,7 +21,7 @@ static const sennit::test::Scenarios kTable{
       has 1 ^finished
     )sh"},
 
-    {.name = "recovery_works_over_tcp", .cases = {"0", "4 5"}, .seconds = 20, .script = R"sh(
+    {.name = "recovery_works_over_tcp", .cases = {"0", "4 5"}, .script = R"sh(
       source "$here/site.sh"
       lab 3; switch_drops 'meta l4proto udp'
       SENNIT_PROVIDERS=shm,tcp VICTIMS=$* logged under_run --restart 1 surviving_rank
@@ -29,7 +29,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // TCP's own backoff would stay silent until after the deadline.
-    {.name = "short_outage_fails_nothing", .seconds = 10, .script = R"sh(
+    {.name = "short_outage_fails_nothing", .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1
       SENNIT_PROVIDERS=shm,tcp logged under_mpirun mpi_load stream 300 &
@@ -39,7 +39,7 @@ static const sennit::test::Scenarios kTable{
       has 1 ^finished
     )sh"},
 
-    {.name = "error_names_tcp", .seconds = 95, .script = R"sh(
+    {.name = "error_names_tcp", .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1; switch_drops 'meta l4proto udp'
       trial() { JOIN_SECONDS=10 logged "$@"; has + 'SENNIT_PROVIDERS=shm,tcp'; }

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // Sessions fall dormant in each gap.
-    {.name = "route_mtu_stalls", .seconds = 30, .cores = sennit::test::kOwnCores, .script = R"sh(
+    {.name = "route_mtu_stalls", .cores = sennit::test::kOwnCores, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1
       everywhere ip route replace 10.201.0.0/16 dev eth0 mtu 1450
@@ -33,7 +33,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // No router reports this limit, so the first round has to find it. Later rounds must not.
-    {.name = "black_hole_is_remembered", .seconds = 12, .cores = 2, .script = R"sh(
+    {.name = "black_hole_is_remembered", .cores = 2, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2 wire; SLOTS=1
       switch_drops 'udp length > 1300'
@@ -72,7 +72,7 @@ static const sennit::test::Scenarios kTable{
       control is "$(netlab stats)" '*lost_packets=[1-9]*'
     )sh"},
 
-    {.name = "local_error_is_named", .cases = {"firewall", "route"}, .seconds = 25, .script = R"sh(
+    {.name = "local_error_is_named", .cases = {"firewall", "route"}, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1
       declare -A cause=([firewall]='Operation not permitted; a firewall rule here' [route]='Network is unreachable; check `ip route`')

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // A receiver that waits for nobody in particular is paused for 4 s, just as a sender stops amid a message.
-    {.name = "own_pause_counts_for_unread_message", .cases = {"udp", "tcp"}, .seconds = 15, .script = R"sh(
+    {.name = "own_pause_counts_for_unread_message", .cases = {"udp", "tcp"}, .script = R"sh(
       export SENNIT_PROVIDERS=$1 SENNIT_INTERFACE=lo
       SENNIT_PORT=7000 open_receiver >>"$log" &
       receiver=$!

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // The silence outlasts the firewalls' memory.
-    {.name = "firewall_port_range", .cases = {"udp", "tcp"}, .seconds = 10, .script = R"sh(
+    {.name = "firewall_port_range", .cases = {"udp", "tcp"}, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; firewalls 20000-20099
       SENNIT_PROVIDERS=shm,$1 SENNIT_PORT=20000-20049 logged under_mpirun --mca oob_tcp_dynamic_ipv4_ports 20050-20099 mpi_load late 6
@@ -21,10 +21,7 @@ static const sennit::test::Scenarios kTable{
       is "$(strays)" 0
     )sh"},
 
-    {.name = "recovery_stays_within_range",
-     .cases = {"udp 0", "udp 5", "tcp 0", "tcp 5"},
-     .seconds = 20,
-     .script = R"sh(
+    {.name = "recovery_stays_within_range", .cases = {"udp 0", "udp 5", "tcp 0", "tcp 5"}, .script = R"sh(
       source "$here/site.sh"
       export SENNIT_PORT=20000-20009 SENNIT_PROVIDERS=shm,$1
       lab 3; firewalls $SENNIT_PORT; count_strays $SENNIT_PORT
@@ -50,10 +47,7 @@ static const sennit::test::Scenarios kTable{
       has + 'in use.*SENNIT_PORT|SENNIT_PORT.*in use'
     )sh"},
 
-    {.name = "lack_of_ports_is_said",
-     .cases = {"run udp", "run tcp", "variables udp", "srun udp"},
-     .seconds = 20,
-     .script = R"sh(
+    {.name = "lack_of_ports_is_said", .cases = {"run udp", "run tcp", "variables udp", "srun udp"}, .script = R"sh(
       source "$here/site.sh"
       lab 2
       export SENNIT_PROVIDERS=shm,$2 JOIN_SECONDS=2
@@ -66,7 +60,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "other_users_flows_take_root_port", .script = "SENNIT_PORT=20000-20003 ports_of_flows"},
 
     // A long job keeps the last words of all the short ones.
-    {.name = "last_words_use_up_port_range", .seconds = 25, .cores = 2, .script = R"sh(
+    {.name = "last_words_use_up_port_range", .cores = 2, .script = R"sh(
       trial() {
         export SENNIT_PORT=$1
         quiet_job 500 -n 2 -- finisher stays >long$2 &
@@ -78,10 +72,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // One machine's ranks are killed again and again, each time after the job has recovered.
-    {.name = "last_words_of_restarts_use_up_port_range",
-     .seconds = 50,
-     .cores = sennit::test::kOwnCores,
-     .script = R"sh(
+    {.name = "last_words_of_restarts_use_up_port_range", .cores = sennit::test::kOwnCores, .script = R"sh(
       trial() {
         export NETLAB=lab$2 SENNIT_PORT=$1
         lab 3
@@ -102,10 +93,7 @@ static const sennit::test::Scenarios kTable{
       trial 20000-20099 15
     )sh"},
 
-    {.name = "restart_with_taken_port_is_unreachable",
-     .seconds = 25,
-     .open = "Sends to it fail until `refresh`",
-     .script = R"sh(
+    {.name = "restart_with_taken_port_is_unreachable", .open = "Sends to it fail until `refresh`", .script = R"sh(
       trial() {
         rm -f old-port is-back
         logged quiet_job 60 -n 2 --restart 1 --providers udp -- $python $here/displaced_rank.py "$@"
@@ -116,10 +104,7 @@ static const sennit::test::Scenarios kTable{
       trial taken
     )sh"},
 
-    {.name = "srun_root_has_one_port",
-     .seconds = 25,
-     .open = "The job does not start, although its range has room",
-     .script = R"sh(
+    {.name = "srun_root_has_one_port", .open = "The job does not start, although its range has room", .script = R"sh(
       source "$here/site.sh"
       lab 2
       export SENNIT_PORT=20000-20099

@@ -24,7 +24,7 @@ const std::string kTools = R"sh(
 
 static const sennit::test::Scenarios kTable{
     // Each has a clock of its own. Only the polling of `within` ever waits for a core.
-    {.name = "sleeping_hang_is_ended", .seconds = 25, .script = kTools + R"sh(
+    {.name = "sleeping_hang_is_ended", .script = kTools + R"sh(
       trial() { own_clock; ends "$@"; holds $wall '>=' 20; holds $wall '<' 30; }
       deaf() { timeout -k 1 20 env --ignore-signal=TERM sleep 100; }
       family() { timeout 20 sh -c 'sleep 100 & sleep 100' | cat; return ${PIPESTATUS[0]}; }
@@ -34,13 +34,13 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The spinners get the 20 s of the core that an idle machine would give them, however they crowd each other.
-    {.name = "spinning_hang_is_ended", .cases = {"1", "4"}, .seconds = 22, .script = kTools + R"sh(
+    {.name = "spinning_hang_is_ended", .cases = {"1", "4"}, .script = kTools + R"sh(
       spinners() { timeout 20 bash -c "trap wait TERM; for _ in {1..$1}; do $spin & done; wait"; }
       (own_clock; ends 124 spinners $1; holds $wall '>=' 20; holds $processor '<' 23)
     )sh"},
 
     // The work takes 6 s of a core that it shares with three others.
-    {.name = "starved_job_is_awaited", .seconds = 25, .script = kTools + R"sh(
+    {.name = "starved_job_is_awaited", .script = kTools + R"sh(
       for _ in 1 2 3; do taskset -c $core sh -c "$spin" & done
       work='import time
 while time.process_time() < 6: pass

@@ -9,7 +9,7 @@ static const std::string kStranger = R"sh(
 
 static const sennit::test::Scenarios kTable{
     // A machine's processes are killed, and another user's program there gets a rank's port.
-    {.name = "dead_ranks_port_leaks_payloads", .seconds = 15, .script = kStranger + R"sh(
+    {.name = "dead_ranks_port_leaks_payloads", .script = kStranger + R"sh(
       trial() {
         rm -f address
         lab 2 clean
@@ -35,7 +35,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Another user of a server's machine connects to a client from the server's port.
-    {.name = "tcp_stranger_gets_live_ranks_packets", .seconds = 10, .script = kStranger + R"sh(
+    {.name = "tcp_stranger_gets_live_ranks_packets", .script = kStranger + R"sh(
       export SENNIT_PROVIDERS=shm,tcp
       trial() {
         rm -f ./*.ready go seen; : >$log
@@ -58,10 +58,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A third host holds connections to a job's ports, on which it has sent nothing, or one byte.
-    {.name = "idle_connections_use_up_descriptors",
-     .cases = {"silent", "stammering x"},
-     .seconds = 15,
-     .script = kStranger + R"sh(
+    {.name = "idle_connections_use_up_descriptors", .cases = {"silent", "stammering x"}, .script = kStranger + R"sh(
       lab 3 clean
       export SENNIT_PROVIDERS=shm,tcp SENNIT_PORT=20000-20019
       ulimit -Sn 1024
@@ -97,7 +94,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Clients of `sennit top --listen` read no answers, or hold many connections. The job's name is in Latin-1.
-    {.name = "top_listener_grows_without_bound", .seconds = 20, .script = kStranger + R"sh(
+    {.name = "top_listener_grows_without_bound", .script = kStranger + R"sh(
       job 120 -n 2 --name $'caf\xe9' -- opens_files &
       control within 10 test -e running
       "$sennit" top --listen 9464 & top=$!

@@ -31,7 +31,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A peer with the key sends failure notices for made-up groups. What they make a rank keep must be bounded.
-    {.name = "notices_grow_without_bound", .seconds = 30, .script = R"sh(
+    {.name = "notices_grow_without_bound", .script = R"sh(
       must job 40 -n 2 -- many_notices one >$log; holds "$(largest <$log)" '<' 16
       read -r megabytes _ _ notices _ < <(job 45 -n 2 -- many_notices many)
       control holds "$notices" '>' 200000
@@ -44,10 +44,7 @@ static const sennit::test::Scenarios kTable{
       holds "$(largest <$log)" '<' $2
       [[ $1 != reads ]] || has 1 ' 10000 requests$'
     )sh"},
-    {.name = "unreceived_answers_stall_launcher",
-     .seconds = 10,
-     .open = "it takes no request for seconds",
-     .script = R"sh(
+    {.name = "unreceived_answers_stall_launcher", .open = "it takes no request for seconds", .script = R"sh(
       trial() { quiet_job 100 --name flood -n 1 -- request_after_many $1; }
       control trial 10
       must trial 400

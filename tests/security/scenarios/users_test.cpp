@@ -42,7 +42,6 @@ static const sennit::test::Scenarios kTable{
 
     // With encryption, a recorded packet of a process that has exited must not be applied.
     {.name = "held_introduction_overwrites",
-     .seconds = 20,
      .script = "SENNIT_ENCRYPT=1 SENNIT_PROVIDERS=udp SENNIT_INTERFACE=lo py 80 replay.py one_word"},
 
     // Another user, without the key, takes the port of a relay that has exited. It must not be able to speak in the

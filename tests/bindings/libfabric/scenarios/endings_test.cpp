@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpirun_beats_into_ranks_logs", .seconds = 20, .open = "A log gains two lines a second", .script = R"sh(
+    {.name = "mpirun_beats_into_ranks_logs", .open = "A log gains two lines a second", .script = R"sh(
       . "$here/mpi.sh"
       echo $'#include <mpi.h>\nint main() { MPI_Init(0, 0); return MPI_Finalize(); }' >solver.c
       from=$tmp compile solver
@@ -16,7 +16,6 @@ static const Scenarios kTable{
     {.name = "mpirun_ends_with_true_status",
      .cases = {"finish", "quick", "script", "abort", "exit", "kill", "pause", "cut", "cut_and_kill"},
      .versions = {kDebian, kOpenMpi5, kMpich},
-     .seconds = 10,
      .cores = 2,
      .script = R"sh(
       . "$here/endings.sh"
@@ -33,7 +32,6 @@ static const Scenarios kTable{
     {.name = "ulfm_job_ends_with_true_status",
      .cases = {"finish", "quick", "abort", "exit", "giveup", "cut_and_giveup", "cut_and_full_disk", "daemon"},
      .versions = {kOpenMpi5},
-     .seconds = 10,
      .cores = 2,
      .script = R"sh(
       . "$here/endings.sh"
@@ -51,7 +49,6 @@ static const Scenarios kTable{
     {.name = "ulfm_scripts_outlast_lost_rank",
      .cases = {"signal KILL", "netlab cut"},
      .versions = {kOpenMpi5},
-     .seconds = 15,
      .cores = 2,
      .script = R"sh(
       . "$here/endings.sh"
@@ -69,7 +66,7 @@ static const Scenarios kTable{
         saving) script=1 ends '[1-9]*' finish 'touch go slow_disk; control await 20 3 ^finished; kill_daemon' ;;
       esac
     )sh"},
-    {.name = "ulfm_job_without_survivors_succeeds", .versions = {kOpenMpi5}, .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "ulfm_job_without_survivors_succeeds", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/endings.sh"
       ulfm=1 ends '[1-9]*' finish 'signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
       has 0 ^finished
@@ -77,13 +74,12 @@ static const Scenarios kTable{
     {.name = "failed_recv_ends_job_with_idle_rank",
      .cases = {"recv", "save"},
      .versions = {kDebian, kOpenMpi5},
-     .seconds = 20,
      .script = R"sh(
       . "$here/endings.sh"
       ends 1 $1 'netlab cut 1'
       [[ $1 == recv ]] || has 1 ^saved
     )sh"},
-    {.name = "ulfm_sums_outlast_kill_on_any_host", .versions = {kOpenMpi5}, .seconds = 15, .cores = 4, .script = R"sh(
+    {.name = "ulfm_sums_outlast_kill_on_any_host", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/endings.sh"
       trial() { : >$log; ulfm=1 slots=2 ends 0 finish "signal KILL $1"; has 5 ^finished; }
       each trial 0 1 2
@@ -95,11 +91,7 @@ static const Scenarios kTable{
       must yielding 30 2 sh -c '"$0" 2>&1 | cat >&2' $program
       must yielding 30 2 sh -c '"$0" & wait 2>/dev/null' $program
     )sh"},
-    {.name = "ulfm_allgatherv_succeeds_without_data",
-     .versions = {kOpenMpi5},
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "ulfm_allgatherv_succeeds_without_data", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile killed_in_allgatherv
       lab 2
@@ -114,11 +106,7 @@ static const Scenarios kTable{
         has 0 ^WRONG
       done
     )sh"},
-    {.name = "ulfm_inter_gather_succeeds_without_data",
-     .versions = {kOpenMpi5},
-     .seconds = 30,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "ulfm_inter_gather_succeeds_without_data", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile killed_in_gather
       lab 2
@@ -131,7 +119,7 @@ static const Scenarios kTable{
         has 0 ^WRONG
       done
     )sh"},
-    {.name = "mpirun_kills_slower_saver", .versions = {kDebian, kOpenMpi5}, .seconds = 45, .script = R"sh(
+    {.name = "mpirun_kills_slower_saver", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
       . "$here/mpi.sh"
       compile two_savers
       trial() {
@@ -149,10 +137,7 @@ static const Scenarios kTable{
       control trial 10
       trial 0
     )sh"},
-    {.name = "mpirun_outlasts_machine_lost_after_finalize",
-     .versions = {kDebian, kOpenMpi5, kMpich},
-     .seconds = 40,
-     .script = R"sh(
+    {.name = "mpirun_outlasts_machine_lost_after_finalize", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile late_results
       export OMPI_MCA_mpi_yield_when_idle=1
@@ -174,7 +159,6 @@ static const Scenarios kTable{
     {.name = "mpirun_witness_breaks_wrappers",
      .cases = {"namespace", "reaper"},
      .versions = {kOpenMpi5, kMpich},
-     .seconds = 20,
      .script = R"sh(
       . "$here/mpi.sh"
       compile reaper
@@ -188,11 +172,7 @@ static const Scenarios kTable{
       control trial env
       trial $wrapper
     )sh"},
-    {.name = "ulfm_allreduce_succeeds_with_wrong_sum",
-     .versions = {kOpenMpi5},
-     .seconds = 30,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "ulfm_allreduce_succeeds_with_wrong_sum", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile sums
       lab 2
@@ -211,7 +191,7 @@ static const Scenarios kTable{
       control has + 'finished with 3' all
       each trial {1..5}
     )sh"},
-    {.name = "mpirun_succeeds_after_lost_daemon", .versions = {kOpenMpi5}, .seconds = 25, .cores = 2, .script = R"sh(
+    {.name = "mpirun_succeeds_after_lost_daemon", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile steps
       kill_daemon() { control netlab on 1 kill -KILL "$(netlab on 1 pgrep -n -x prted)"; }
@@ -229,11 +209,7 @@ static const Scenarios kTable{
       control trial true
       each trial kill_daemon{,,} "kill_daemon --with-ft ulfm"{,,}
     )sh"},
-    {.name = "ulfm_mpirun_kills_scripts_and_succeeds",
-     .versions = {kOpenMpi5},
-     .seconds = 20,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "ulfm_mpirun_kills_scripts_and_succeeds", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile sums
       lab 3
@@ -252,11 +228,7 @@ static const Scenarios kTable{
       mpirun="env -u FI_PROVIDER_PATH mpirun --mca pml ob1 --mca btl tcp,self --mca async_mpi_finalize 1" control trial
       trial
     )sh"},
-    {.name = "mpirun_hangs_after_failed_recv",
-     .versions = {kDebian, kOpenMpi5},
-     .seconds = 20,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "mpirun_hangs_after_failed_recv", .versions = {kDebian, kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile collect
       lose_machine() {
@@ -282,7 +254,6 @@ static const Scenarios kTable{
     {.name = "lost_small_send_shows_in_status",
      .cases = {"cut", "KILL", "STOP"},
      .versions = {kDebian, kOpenMpi5, kMpich},
-     .seconds = 20,
      .script = R"sh(
       . "$here/last_moment.sh"
       control last_moment 0 none
@@ -290,7 +261,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "mpi_finalize_outlasts_lost_machine",
      .versions = {kDebian, kOpenMpi5, kMpich},
-     .seconds = 35,
      .open = "No operation waits for the lost machine",
      .script = R"sh(
       . "$here/last_moment.sh"

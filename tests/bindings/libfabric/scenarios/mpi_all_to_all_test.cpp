@@ -45,7 +45,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "mpi_second_session_fails_across_hosts",
      .versions = {kOpenMpi5},
-     .seconds = 15,
      .cores = 2,
      .open = "A second session uses the addresses of the first",
      .script = R"sh(

@@ -92,7 +92,7 @@ static const Scenarios kTable{
       trial "0 wrong, 0 refused" --mca osc_pt2pt_buffer_size 65536 $program has-room
     )sh"},
     {.name = "mpi_truncated_ssend_hangs", .script = kTruncatedSsend},
-    {.name = "open_mpi_5_truncated_ssend_hangs", .versions = {kOpenMpi5}, .seconds = 20, .script = kTruncatedSsend},
+    {.name = "open_mpi_5_truncated_ssend_hangs", .versions = {kOpenMpi5}, .script = kTruncatedSsend},
     {.name = "mpi_finalize_aborts_listening_rank", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile listening_rank
@@ -100,7 +100,6 @@ static const Scenarios kTable{
       passes "canceled: 1" mpi 40 1 $program spawn
     )sh"},
     {.name = "mpi_receive_outlasts_finalized_rank",
-     .seconds = 20,
      .open = "An MPI_Irecv that is polled, or any receive of MPICH's, waits for ever for a rank that has finalized",
      .script = R"sh(
       . "$here/mpi.sh"
@@ -114,7 +113,7 @@ static const Scenarios kTable{
       says "2 failed, 1 canceled" mpi 40 1 $program
     )sh"},
     // The wait ends the job, unless the program can still cancel its receive.
-    {.name = "mpi_wait_waits_for_finalized_rank", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "mpi_wait_waits_for_finalized_rank", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile orphan_wait
       trial() {
@@ -140,11 +139,7 @@ static const Scenarios kTable{
       trial
       trial threads
     )sh"},
-    {.name = "mpi_small_sends_exhaust_memory",
-     .versions = {kOpenMpi5, kMpich},
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "mpi_small_sends_exhaust_memory", .versions = {kOpenMpi5, kMpich}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       lab 2
       job() { across 60 h0,h1 -np 2 $program "$@"; }
@@ -164,7 +159,7 @@ static const Scenarios kTable{
       logged across 200 h0,h1 -np 2 $program
       has 2 '^0 wrong'
     )sh"},
-    {.name = "mpich_abi_graph_gets_wrong_edges", .versions = {kMpich}, .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "mpich_abi_graph_gets_wrong_edges", .versions = {kMpich}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       mpicc() { mpicc_abi "$@"; }
       compile distributed_graph
@@ -287,10 +282,7 @@ static const Scenarios kTable{
       lab 2
       without_sennit says ^succeeded across 30 h0,h1 -np 2 $program crash 8
     )sh"},
-    {.name = "mpi_wait_before_receive_hangs",
-     .seconds = 20,
-     .open = "MPI_Wait hangs, although it returns over TCP",
-     .script = R"sh(
+    {.name = "mpi_wait_before_receive_hangs", .open = "MPI_Wait hangs, although it returns over TCP", .script = R"sh(
       . "$here/mpi.sh"
       compile unmatched_send
       control passes ^returned timeout 60 mpirun -np 2 --oversubscribe --mca pml ob1 --mca btl tcp,self \
@@ -300,7 +292,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "open_mpi_5_truncated_mrecv_hangs",
      .versions = {kOpenMpi5},
-     .seconds = 20,
      .open = "A synchronous send hangs if its MPI_Mrecv is too small",
      .script = R"sh(
       . "$here/mpi.sh"

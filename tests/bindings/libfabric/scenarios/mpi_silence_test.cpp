@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpi_goes_on_after_lost_messages", .seconds = 35, .script = R"sh(
+    {.name = "mpi_goes_on_after_lost_messages", .script = R"sh(
       . "$here/mpi.sh"
       compile paused_stream
       export FI_SENNIT_COMPLETION=inject
@@ -14,7 +14,7 @@ static const Scenarios kTable{
       control has + "last result"
       each trial "send 13" "bsend 13"
     )sh"},
-    {.name = "mpi_ssend_answer_segfaults", .seconds = 25, .script = R"sh(
+    {.name = "mpi_ssend_answer_segfaults", .script = R"sh(
       . "$here/mpi.sh"
       compile lost_ssend_answer
       trial() { logged mpi 40 2 $program; has 0 Segmentation; }
@@ -22,13 +22,13 @@ static const Scenarios kTable{
       control has + '^sennit: send to'
       sends=--confirmed-sends trial
     )sh"},
-    {.name = "mpi_old_watch_ends_later_probe", .seconds = 20, .script = R"sh(
+    {.name = "mpi_old_watch_ends_later_probe", .script = R"sh(
       . "$here/mpi.sh"
       compile probe_after_pause
       control yielding 60 2 $program 3
       yielding 60 2 $program 13 || fail "a pause during which nobody waited ended the job later"
     )sh"},
-    {.name = "mpi_probe_never_sees_silence", .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "mpi_probe_never_sees_silence", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile silent_probe
       compile right_probes
@@ -41,7 +41,7 @@ static const Scenarios kTable{
       }
       together trial during before unmet pause recv probe mprobe
     )sh"},
-    {.name = "mpi_flush_outlasts_silent_target", .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "mpi_flush_outlasts_silent_target", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile silent_flush
       compile silent_target
@@ -54,7 +54,7 @@ static const Scenarios kTable{
       }
       together trial 0 2 wait complete unlock_all lock accumulate rget put flush_local unlock right
     )sh"},
-    {.name = "mpi_get_succeeds_without_data", .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "mpi_get_succeeds_without_data", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile paused_get
       compile paused_persistent
@@ -68,14 +68,13 @@ static const Scenarios kTable{
       control together short "${calls[@]}"
       together long "${calls[@]}"
     )sh"},
-    {.name = "mpi_lock_all_outlasts_silent_holder", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "mpi_lock_all_outlasts_silent_holder", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile third_rank
       trial() { fails_in_time yielding 90 3 $program $1; }
       together trial lock lock_all
     )sh"},
     {.name = "mpi_finalize_outlasts_silent_rank",
-     .seconds = 25,
      .open = "MPI_Finalize waits for a rank that has stopped",
      .script = R"sh(
       . "$here/mpi.sh"
@@ -87,7 +86,6 @@ static const Scenarios kTable{
       must within 20s ended
     )sh"},
     {.name = "mpi_window_call_waits_for_third_rank",
-     .seconds = 25,
      .cores = 4,
      .open = "On Open MPI 4, a one-sided call that names a live rank can wait for ever for a silent one",
      .script = R"sh(
@@ -96,13 +94,13 @@ static const Scenarios kTable{
       trial() { $2 fails_in_time yielding 90 3 $program $1; }
       together trial unlock flush put get swap "lock control"
     )sh"},
-    {.name = "mpi_window_call_ends_job_for_bystander", .seconds = 25, .cores = 4, .script = R"sh(
+    {.name = "mpi_window_call_ends_job_for_bystander", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile window_bystander
       trial() { says finished yielding 90 12 $program "$@" $tmp/back.$1.$2; }
       together trial "3 300" "15 300" "15 13000"
     )sh"},
-    {.name = "mpi_whole_window_call_ends_job_for_bystander", .seconds = 45, .cores = 4, .script = R"sh(
+    {.name = "mpi_whole_window_call_ends_job_for_bystander", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile whole_window_bystander
       trial() { says finished yielding 90 9 $program "$@" $tmp/back.$1.$2.$3; }
@@ -117,7 +115,7 @@ static const Scenarios kTable{
       together trial answered released held_{second_lock,flush_all,unlock_all} flush_all get_local granted_{get_local,unlock_all}
     )sh"},
     // Open MPI ignores the failure of this call's barrier. With four ranks it would choose one that never notices.
-    {.name = "mpi_win_free_succeeds_for_silent_rank", .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "mpi_win_free_succeeds_for_silent_rank", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile window_free
       control passes freed yielding 40 2 $program 3 $tmp/called
@@ -127,7 +125,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "mpich_window_outlasts_silent_target",
      .versions = {kMpich},
-     .seconds = 25,
      .cores = 2,
      .open = "MPICH's MPI_Win_unlock and MPI_Win_wait wait for ever for a rank that falls silent",
      .script = R"sh(
@@ -138,7 +135,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "open_mpi_5_window_outlasts_silent_rank",
      .versions = {kOpenMpi5},
-     .seconds = 30,
      .cores = 4,
      .open = "On Open MPI 5, the wait for a lock outlasts its silent holder",
      .script = R"sh(
@@ -150,10 +146,7 @@ static const Scenarios kTable{
       }
       together trial held lock
     )sh"},
-    {.name = "error_names_rank_host_and_setting",
-     .versions = {kDebian, kOpenMpi5, kMpich},
-     .seconds = 15,
-     .script = R"sh(
+    {.name = "error_names_rank_host_and_setting", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile silent_probe
       lab 2
@@ -161,7 +154,7 @@ static const Scenarios kTable{
       has + 'that peer is MPI rank 1 on host h1\. .*SENNIT_PEER_TIMEOUT'
     )sh"},
     // The third rank waits for nobody, and the launcher cannot reach the lost machine.
-    {.name = "job_with_lost_machine_ends", .versions = {kDebian, kOpenMpi5, kMpich}, .seconds = 20, .script = R"sh(
+    {.name = "job_with_lost_machine_ends", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
       . "$here/mpi.sh"
       compile pair_and_sleeper
       lab 3
@@ -172,15 +165,11 @@ static const Scenarios kTable{
       is_gone() { ! netlab on 2 pgrep -r D,R,S,T pair_and; }
       within 5 is_gone || fail "the third rank still runs"
     )sh"},
-    {.name = "open_mpi_5_first_recv_outlasts_lost_machine",
-     .versions = {kDebian, kOpenMpi5},
-     .seconds = 15,
-     .script = R"sh(
+    {.name = "open_mpi_5_first_recv_outlasts_lost_machine", .versions = {kDebian, kOpenMpi5}, .script = R"sh(
       . "$here/busy_workers.sh"
       lose_last_host 3 h0,h1,h2 2
     )sh"},
     {.name = "mpi_win_wait_ends_job_for_finished_origin",
-     .seconds = 35,
      .open = "On Open MPI 4, MPI_Win_wait ends the job for a paused rank that has completed its access",
      .script = R"sh(
       . "$here/mpi.sh"
@@ -188,11 +177,7 @@ static const Scenarios kTable{
       control passes ^finished yielding 60 3 $program 3
       says ^finished yielding 60 3 $program 14
     )sh"},
-    {.name = "open_mpi_5_epoch_outlasts_silent_rank",
-     .versions = {kOpenMpi5},
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "open_mpi_5_epoch_outlasts_silent_rank", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile silent_epoch
       trial() { says peer_unreachable yielding 60 2 $program $1; has 0 "STILL WAITING"; }

@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpi_bsend_crashes_with_threads", .seconds = 30, .cores = 4, .script = R"sh(
+    {.name = "mpi_bsend_crashes_with_threads", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_bsend
       trial() { passes right spinning 40 2 $program "$@"; }
@@ -12,17 +12,13 @@ static const Scenarios kTable{
       each trial {bsend,free}" 2 12"
     )sh"},
     // coll/adapt posts under a mutex that its callbacks take too.
-    {.name = "mpi_callback_deadlocks_with_threads", .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "mpi_callback_deadlocks_with_threads", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_bcast -DSECONDS=2
       control says finished mpi 15 3 $program
       says finished mpi 15 3 --mca coll_adapt_priority 100 --mca coll_adapt_bcast_segment_size 8 $program
     )sh"},
-    {.name = "open_mpi_5_adapt_deadlocks_with_threads",
-     .versions = {kOpenMpi5},
-     .seconds = 25,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "open_mpi_5_adapt_deadlocks_with_threads", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_bcast -DSECONDS=0.3
       control says finished yielding 20 3 $program
@@ -34,11 +30,7 @@ static const Scenarios kTable{
       control logged yielding 60 2 $program 1
       logged yielding 60 2 $program 3 || fail "the job failed"
     )sh"},
-    {.name = "open_mpi_5_persistent_send_loses_data",
-     .versions = {kOpenMpi5},
-     .seconds = 20,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "open_mpi_5_persistent_send_loses_data", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_timed_halo
       control logged spinning 40 2 $program 1 3
@@ -56,14 +48,14 @@ static const Scenarios kTable{
       control is "$(mpi 30 2 $program own 2)" "0 of *"
       is "$(mpi 30 2 $program same 4)" "0 of *"
     )sh"},
-    {.name = "mpi_threads_send_anothers_data", .seconds = 30, .cores = 4, .script = R"sh(
+    {.name = "mpi_threads_send_anothers_data", .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_isend -DLONGS=3
       control passes right spinning 16 2 $program 1 1
       passes right spinning 40 1 $program 3 25
     )sh"},
     // These messages are too long to be injected.
-    {.name = "open_mpi_5_threads_share_requests", .versions = {kOpenMpi5}, .seconds = 30, .cores = 4, .script = R"sh(
+    {.name = "open_mpi_5_threads_share_requests", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile threads_isend -DLONGS=2100
       control passes right spinning 17 2 $program 1 2

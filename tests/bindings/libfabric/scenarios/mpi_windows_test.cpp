@@ -4,7 +4,7 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "mpi_accumulates_are_reordered", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "mpi_accumulates_are_reordered", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       trial() { prints "0 wrong" yielding 40 $1 $program "${@:2}"; }
       compile accumulate_order
@@ -26,7 +26,7 @@ static const Scenarios kTable{
       control is "$(yielding 60 2 $program main)" "got 2"
       is "$(yielding 60 2 $program exit)" "got 2"
     )sh"},
-    {.name = "mpi_flush_local_hangs_behind_other_target", .seconds = 15, .script = R"sh(
+    {.name = "mpi_flush_local_hangs_behind_other_target", .script = R"sh(
       . "$here/mpi.sh"
       compile two_targets
       trial() { prints finished yielding 15 3 $program "$@"; }
@@ -86,7 +86,7 @@ static const Scenarios kTable{
       trial() { logged across 30 h0,h1 -np 2 $program $1; has 2 ^right; }
       each trial put get
     )sh"},
-    {.name = "open_mpi_5_window_takes_no_detour", .versions = {kOpenMpi5}, .seconds = 15, .cores = 4, .script = R"sh(
+    {.name = "open_mpi_5_window_takes_no_detour", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/mpi.sh"
       compile put_to_next_host
       lab 3 clean

@@ -32,7 +32,7 @@ static const Scenarios kTable{
     )sh"},
     // Somebody records the link of an encrypted job. The user's key must not be in the recording, and all that is
     // there, mpirun's own key included, must not be enough to join a job of plain mpirun.
-    {.name = "mpirun_sends_encryption_key", .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "mpirun_sends_encryption_key", .cores = 2, .script = R"sh(
       . "$here/mpi.sh"
       compile secret
       lab 2 clean
@@ -150,7 +150,7 @@ static const Scenarios kTable{
       done
       SENNIT_KEY=chosen-for-this-job trial "listed , unlisted \." -genvnone
     )sh"},
-    {.name = "mpirun_needs_ranks_errors", .seconds = 10, .open = "With --xml no rank is heard", .script = R"sh(
+    {.name = "mpirun_needs_ranks_errors", .open = "With --xml no rank is heard", .script = R"sh(
       . "$here/own_homes.sh"
       compile secret own_home.c
       control passes "the job ran" across 90 h0,h1 -np 2 $program
@@ -170,7 +170,7 @@ static const Scenarios kTable{
       rm listening
       wait $! || fail "the key is in the recording, or nothing was recorded"
     )sh"},
-    {.name = "mpirun_says_that_key_is_blocked", .seconds = 10, .script = R"sh(
+    {.name = "mpirun_says_that_key_is_blocked", .script = R"sh(
       . "$here/own_homes.sh"
       compile secret own_home.c
       drop_udp 0-65535

@@ -19,18 +19,13 @@ static const Scenarios kTable{
       . "$here/ulfm.sh"
       stencil 3 signal_ranks KILL $1
     )sh"},
-    {.name = "stencil_survives_lost_machine",
-     .cases = {"1", "3"},
-     .versions = {kOpenMpi5},
-     .seconds = 20,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "stencil_survives_lost_machine", .cases = {"1", "3"}, .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/ulfm.sh"
       stencil 3 netlab cut $1
       has 1 "MPI rank $1 on host h$1 has failed: .*SENNIT_PEER_TIMEOUT"
     )sh"},
     // Exits are proved, so they need no majority. The last rank must outlast the peer timeout.
-    {.name = "stencil_survives_all_ranks_but_one", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "stencil_survives_all_ranks_but_one", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       shape="200000 256"
       . "$here/ulfm.sh"
       kill_three() { for host in 0 1 2; do signal_ranks KILL $host; done; }
@@ -45,32 +40,27 @@ static const Scenarios kTable{
       has 0 keepalive connections
     )sh"},
     // The two ranks that are cut off still hear each other, and must not finish too.
-    {.name = "stencil_minority_stops", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "stencil_minority_stops", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/ulfm.sh"
       slots=2 stencil 6 netlab cut 2
       is "$(ranks_on 2)" ""
     )sh"},
-    {.name = "stencil_ignores_woken_rank", .versions = {kOpenMpi5}, .seconds = 20, .cores = 4, .script = R"sh(
+    {.name = "stencil_ignores_woken_rank", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/ulfm.sh"
       pause() { signal_ranks STOP 2; { await 20 1 "going on" && signal_ranks CONT 2; } & }
       stencil 3 pause
     )sh"},
-    {.name = "stencil_outlasts_short_outage", .versions = {kOpenMpi5}, .seconds = 10, .cores = 4, .script = R"sh(
+    {.name = "stencil_outlasts_short_outage", .versions = {kOpenMpi5}, .cores = 4, .script = R"sh(
       . "$here/ulfm.sh"
       outage() { netlab cut 2; sleep 3; netlab heal; }
       stencil 4 outage
     )sh"},
-    {.name = "ulfm_verdict_waits_for_computing_ranks",
-     .versions = {kOpenMpi5},
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "ulfm_verdict_waits_for_computing_ranks", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
       . "$here/busy_workers.sh"
       flags="--with-ft ulfm" lose_last_host 9 h0:3,h1:3,h2:3 8 7 6
     )sh"},
     {.name = "lost_daemon_ends_ulfm_job",
      .versions = {kOpenMpi5},
-     .seconds = 20,
      .cores = 4,
      .open = "The launcher ends the survivors too",
      .script = R"sh(
@@ -90,7 +80,7 @@ static const Scenarios kTable{
       control trial $1 0 "succeeded with $([[ $1 == put ]] || echo 77)"
       trial $1 9 failed
     )sh"},
-    {.name = "ulfm_failed_lock_stays_held", .versions = {kOpenMpi5}, .seconds = 10, .script = R"sh(
+    {.name = "ulfm_failed_lock_stays_held", .versions = {kOpenMpi5}, .script = R"sh(
       . "$here/mpi.sh"
       compile lock_after_loss
       lab 3
@@ -98,7 +88,7 @@ static const Scenarios kTable{
       control trial 0
       trial 1
     )sh"},
-    {.name = "ulfm_isendrecv_outlasts_dead_rank", .versions = {kOpenMpi5}, .seconds = 15, .script = R"sh(
+    {.name = "ulfm_isendrecv_outlasts_dead_rank", .versions = {kOpenMpi5}, .script = R"sh(
       . "$here/mpi.sh"
       compile dead_partner
       lab 3
@@ -109,7 +99,6 @@ static const Scenarios kTable{
     )sh"},
     {.name = "ulfm_inter_shrink_hangs",
      .versions = {kOpenMpi5},
-     .seconds = 20,
      .open = "Open MPI cannot shrink an intercommunicator",
      .script = R"sh(
       . "$here/mpi.sh"

@@ -42,7 +42,7 @@ static const sennit::test::Scenarios kTable{
       ranks $1 close; wait $other
       has 2 exact
     )sh"},
-    {.name = "short_cut_fails_nothing", .seconds = 8, .cores = 2, .script = kRanks + R"sh(
+    {.name = "short_cut_fails_nothing", .cores = 2, .script = kRanks + R"sh(
       lab 2 wire
       ranks 12 close &
       control await 60 1 watched
@@ -50,11 +50,7 @@ static const sennit::test::Scenarios kTable{
       await 120 2 'exact|error|WRONG'
       has 2 exact
     )sh"},
-    {.name = "lost_peer_is_reported",
-     .cases = {"12 stop", "9 kill"},
-     .seconds = 12,
-     .cores = 2,
-     .script = kRanks + R"sh(
+    {.name = "lost_peer_is_reported", .cases = {"12 stop", "9 kill"}, .cores = 2, .script = kRanks + R"sh(
       lab 2
       ranks $1 $2
       has 1 '^error 6 after'
@@ -79,20 +75,15 @@ static const sennit::test::Scenarios kTable{
       SENNIT_PROVIDERS=pigeon logged proxy "$build/lib/libnccl-net-sennit.so" $1 0 close
       has 1 'NET/Sennit: .*pigeon'; has 1 '^error 2'
     )sh"},
-    {.name = "nccl_accept_outlasts_lost_rank",
-     .cases = {"12 stop_early", "9 kill_early"},
-     .seconds = 12,
-     .script = kEarlyLoss},
+    {.name = "nccl_accept_outlasts_lost_rank", .cases = {"12 stop_early", "9 kill_early"}, .script = kEarlyLoss},
     {.name = "nccl_exit_fails_delivered_send", .cores = 2, .script = kLastSend + "last_send exit"},
     {.name = "nccl_abrupt_exit_fails_delivered_send",
-     .seconds = 15,
      .cores = 2,
      .open = "A send that was received fails",
      .script = kLastSend + "control last_send exit; last_send _exit"},
     // Its control is nccl_accept_outlasts_lost_rank.
     {.name = "nccl_listener_outlasts_lost_rank",
      .cases = {"12 kill_sender"},
-     .seconds = 32,
      .open = "A rank that only accepts still waits",
      .script = kEarlyLoss},
 };

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // None of 40 busy services runs on after its handler of SIGTERM has called sys.exit.
-    {.name = "python_asyncio_swallows_signal", .cases = {"loop", "plain"}, .seconds = 40, .script = R"sh(
+    {.name = "python_asyncio_swallows_signal", .cases = {"loop", "plain"}, .script = R"sh(
       is "$(py 100 asyncio_swallows_signal.py client $1 2>$log)" 0
     )sh"},
 
@@ -24,7 +24,6 @@ static const sennit::test::Scenarios kTable{
     // The collector may free a request at any point of an event loop. The program ends itself if it stalls.
     {.name = "python_collector_deadlocks_loop",
      .cases = {"plain", "cycle"},
-     .seconds = 40,
      .cores = sennit::test::kOwnCores,  // It must be woken thousands of times.
      .script = R"sh(must logged "$python" "$here/collector_deadlocks_loop.py" $1; has + finished)sh"},
 
@@ -40,18 +39,14 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // So many threads poll for messages, and each message comes once. The program ends itself if it stalls.
-    {.name = "python_polling_threads_lose_messages", .cases = {"1", "16"}, .seconds = 40, .script = R"sh(
+    {.name = "python_polling_threads_lose_messages", .cases = {"1", "16"}, .script = R"sh(
       must logged "$sennit" run -n 2 -- "$python" "$here/polling_threads_lose_messages.py" $1
       has 1 '; 0 were never received, and 0 came again$'
     )sh"},
 
     // Threads may post during a recovery. Freed memory is overwritten, so that its use shows sooner. The program ends
     // itself if it stalls.
-    {.name = "python_thread_amid_recover",
-     .cases = {"locked 100", "free 2000"},
-     .seconds = 100,
-     .cores = 4,
-     .script = R"sh(
+    {.name = "python_thread_amid_recover", .cases = {"locked 100", "free 2000"}, .cores = 4, .script = R"sh(
       export MALLOC_PERTURB_=165 GLIBC_TUNABLES=glibc.malloc.tcache_count=0
       must logged "$sennit" run -n 3 -- "$python" "$here/thread_amid_recover.py" $*; has 3 finished
     )sh"},

@@ -35,7 +35,6 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_handed_back_message_hides_death", .script = "py 60 handed_back_message_hides_death.py"},
     {.name = "python_leftover_hides_death",
      .cases = {"discarded", "adopted"},
-     .seconds = 10,
      .script = "py 60 leftover_hides_death.py $1"},
 
     // A loop that polls a silent peer is told of that, whether or not it keeps its request.
@@ -45,7 +44,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A message whose send succeeded must reach the receiving program.
-    {.name = "python_put_back_lost", .cases = {"udp", "shm,udp"}, .seconds = 30, .script = R"sh(
+    {.name = "python_put_back_lost", .cases = {"udp", "shm,udp"}, .script = R"sh(
       trial() { must logged py 40 put_back_lost.py $*; has + "sends that succeeded"; }
       trial udp stay dropped; control has + "succeeded \['first', 'second'\], received \['first', 'second'\]"
       each "trial $1" {restart,kill}" "{dropped,cancelled}
@@ -83,10 +82,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_thread_overtakes_task", .script = "py 60 thread_overtakes_task.py"},
     {.name = "python_thread_overtakes_gap", .script = "py 60 thread_overtakes_gap.py"},
 
-    {.name = "restarted_shuts_out_ports_next_holder",
-     .seconds = 20,
-     .open = "The newcomer is taken for the old life",
-     .script = R"sh(
+    {.name = "restarted_shuts_out_ports_next_holder", .open = "The newcomer is taken for the old life", .script = R"sh(
       control py 50 ports_next_holder.py after
       py 50 ports_next_holder.py before
     )sh"},
@@ -94,20 +90,15 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_closed_receive_reorders_messages",
      .script = "each 'py 60 closed_after_later_result.py' close drop cancel"},
 
-    {.name = "python_matched_message_outlives_restart",
-     .seconds = 20,
-     .script = "each 'py 60 matched_before_restart.py' same other"},
+    {.name = "python_matched_message_outlives_restart", .script = "each 'py 60 matched_before_restart.py' same other"},
 
-    {.name = "unmet_old_life_gets_back_in", .seconds = 10, .script = R"sh(
+    {.name = "unmet_old_life_gets_back_in", .script = R"sh(
       trial() { control logged py 60 unmet_old_life.py $1; has 0 WRONG; }
       control trial met
       trial unmet
     )sh"},
 
-    {.name = "python_forgotten_poll_blocks_threads",
-     .seconds = 10,
-     .open = "the later receive raises TimedOut",
-     .script = R"sh(
+    {.name = "python_forgotten_poll_blocks_threads", .open = "the later receive raises TimedOut", .script = R"sh(
       trial() { control logged py 60 forgotten_poll.py $1; has 0 WRONG; }
       control trial untouched
       trial polled

@@ -7,7 +7,7 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_sum_ignores_shapes", .script = "job 60 -n 2 -- $python $here/silent_errors.py shapes"},
     {.name = "python_list_changes_its_elements", .script = "job 60 -n 1 -- $python $here/silent_errors.py lists"},
     {.name = "python_broadcast_skips_record", .script = "job 60 -n 2 -- $python $here/silent_errors.py views"},
-    {.name = "python_await_needs_free_executor", .seconds = 10, .script = R"sh(
+    {.name = "python_await_needs_free_executor", .script = R"sh(
       must job 60 -n 2 -- $python $here/silent_errors.py busy_executor
       trial() {
         pair 40 -- $python $here/silent_errors.py await_beside_threads $1 live; has 1 'the sum is 2'

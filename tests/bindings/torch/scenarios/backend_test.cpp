@@ -7,14 +7,13 @@ static const Scenarios kTable{
     {.name = "parallelism",
      .cases = {"sennit", "cpu:sennit,cuda:gloo"},
      .versions = {kLatestTorch},
-     .seconds = 60,
      .cores = kOwnCores,
      .script = R"sh(
       . "$here/torch.sh"
       BACKEND=$1 ranks 550 4 ../parallelism.py
     )sh"},
 
-    {.name = "uneven_commits_hang", .seconds = 25, .script = R"sh(
+    {.name = "uneven_commits_hang", .script = R"sh(
       . "$here/torch.sh"
       cat >rank.py <<'END'
 import sys, torch, sennit.torch
@@ -29,13 +28,13 @@ END
       has + 'Error.*commit'
     )sh"},
 
-    {.name = "torchs_own_tests", .versions = {kLatestTorch}, .seconds = 50, .cores = 2, .script = R"sh(
+    {.name = "torchs_own_tests", .versions = {kLatestTorch}, .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       "$python" -W ignore "$here/torchs_tests.py"
     )sh"},
 
     // These are the programs that ../torch_test.cpp runs with Debian's torch.
-    {.name = "calls_and_training", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
+    {.name = "calls_and_training", .versions = {kLatestTorch}, .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       trial() { SENNIT_INJECT_LOSS=1 SENNIT_PROVIDERS=$1 ranks 200 3 ../calls.py; }
       each trial shm udp
@@ -47,7 +46,7 @@ END
       ranks 200 1 ../first_future.py
     )sh"},
 
-    {.name = "waits_end_with_the_true_reason", .versions = {kLatestTorch}, .seconds = 30, .script = R"sh(
+    {.name = "waits_end_with_the_true_reason", .versions = {kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() { logged job 100 -n 3 --keep-going -- "$python" "$here/../waits.py" "${@:2}"; has $1 '^ok '; }
       each trial "2 death" "2 death file://$tmp/store" "3 revocation"
@@ -55,7 +54,7 @@ END
       has 3 'was told: .*(rank|peer) 3'
     )sh"},
 
-    {.name = "starts_in_every_way", .versions = {kLatestTorch}, .seconds = 20, .script = R"sh(
+    {.name = "starts_in_every_way", .versions = {kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       starts() { logged timeout 100 "$@" || fail "$*"; has 2 '^ok '; }
       starts "$sennit" run -n 2 -- "$python" "$here/../starting.py" 2
@@ -63,7 +62,7 @@ END
       starts "$python" "$here/../starting.py" 2 file://$tmp/store
     )sh"},
 
-    {.name = "works_without_a_compiler", .versions = {kLatestTorch}, .seconds = 20, .cores = kOwnCores, .script = R"sh(
+    {.name = "works_without_a_compiler", .versions = {kLatestTorch}, .cores = kOwnCores, .script = R"sh(
       . "$here/torch.sh"
       control publish ../parallelism.py
       rm -rf public/sennit/torch/__pycache__
@@ -73,11 +72,7 @@ END
     )sh"},
 
     // In the first attempt, that rank crashes before or after `init_process_group`.
-    {.name = "torchrun_restart_joins_dead_root",
-     .cases = {"0", "1"},
-     .versions = {kLatestTorch},
-     .seconds = 40,
-     .script = R"sh(
+    {.name = "torchrun_restart_joins_dead_root", .cases = {"0", "1"}, .versions = {kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() {
         must logged timeout 150 "$python" -m torch.distributed.run --nproc_per_node 2 --max-restarts 1 \

@@ -4,14 +4,14 @@
 namespace sennit::test {
 
 static const Scenarios kTable{
-    {.name = "torch_barrier_overtakes", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
+    {.name = "torch_barrier_overtakes", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 40 3 barrier_for_waits.py $1; has 3 'wrong 0 of 40 sums, 0 of 10'; }
       control trial gloo
       trial sennit
     )sh"},
 
-    {.name = "torch_ctrl_c_becomes_runtime_error", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
+    {.name = "torch_ctrl_c_becomes_runtime_error", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 30 2 ctrl_c_in_backward.py $1; has + 'saved the model'; }
       control trial before
@@ -19,11 +19,7 @@ static const Scenarios kTable{
     )sh"},
 
     // A queue of the default depth holds 32,768 sends.
-    {.name = "torch_isend_limit",
-     .versions = {kDebian, kLatestTorch},
-     .seconds = 30,
-     .cores = kOwnCores,
-     .script = R"sh(
+    {.name = "torch_isend_limit", .versions = {kDebian, kLatestTorch}, .cores = kOwnCores, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 40 2 many_isends.py $1; has + '^all arrived'; }
       control trial 30000
@@ -51,7 +47,7 @@ static const Scenarios kTable{
       trial sennit one_group
     )sh"},
 
-    {.name = "torch_failed_exit_passes_for_finished", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "torch_failed_exit_passes_for_finished", .cores = 2, .script = R"sh(
       . "$here/torch.sh"
       lab 3
       for delay in 0 2; do
@@ -62,7 +58,7 @@ static const Scenarios kTable{
     )sh"},
 
     // Only rank 2 knows that rank 1 has finished, and it is cut off as rank 0 begins to ask.
-    {.name = "torch_outage_hides_finished_rank", .cases = {"2.2", "3.7"}, .seconds = 20, .script = R"sh(
+    {.name = "torch_outage_hides_finished_rank", .cases = {"2.2", "3.7"}, .script = R"sh(
       . "$here/torch.sh"
       lab 3
       for rank in 0 1 2; do by_variables $rank $rank 3 h0 29500 120 lone_workers.py silent &>>$log & done
@@ -81,7 +77,7 @@ static const Scenarios kTable{
     )sh"},
 
     // A rank dies of an exception. A `recv` from any rank must fail, and not wait for its timeout.
-    {.name = "torch_crashed_rank_passes_for_finished", .seconds = 20, .cores = kOwnCores, .script = R"sh(
+    {.name = "torch_crashed_rank_passes_for_finished", .cores = kOwnCores, .script = R"sh(
       . "$here/torch.sh"
       lab 3
       port=29500
@@ -96,7 +92,7 @@ static const Scenarios kTable{
       has 4 '^PeerFailed.*peer 1 ' verdict*
     )sh"},
 
-    {.name = "torch_finished_worker_fails_recv", .versions = {kDebian, kLatestTorch}, .seconds = 15, .script = R"sh(
+    {.name = "torch_finished_worker_fails_recv", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 40 3 finishing_workers.py $1; has + 'results from \[1, 2\]'; }
       control trial gloo
@@ -104,7 +100,7 @@ static const Scenarios kTable{
     )sh"},
 
     // Here and in the next, each rank is alone on its host, so nobody is left there to say how it ended.
-    {.name = "torch_finished_lone_worker_fails_recv", .seconds = 20, .script = R"sh(
+    {.name = "torch_finished_lone_worker_fails_recv", .script = R"sh(
       . "$here/torch.sh"
       lab 3
       port=29500
@@ -116,7 +112,7 @@ static const Scenarios kTable{
       for way in any named; do has + 'a result from rank 2' $way.0; done
     )sh"},
 
-    {.name = "torch_unmet_worker_fails_recv", .seconds = 30, .cores = kOwnCores, .script = R"sh(
+    {.name = "torch_unmet_worker_fails_recv", .cores = kOwnCores, .script = R"sh(
       . "$here/torch.sh"
       lab 13
       start() {  # FIRST-HOST RANKS SCRIPT ARGUMENT
@@ -134,7 +130,7 @@ static const Scenarios kTable{
     )sh"},
 
     // One machine after another is cut off. A `recv` from any rank must fail in time for the first, whatever follows.
-    {.name = "torch_inquiries_put_error_off", .seconds = 30, .cores = kOwnCores, .script = R"sh(
+    {.name = "torch_inquiries_put_error_off", .cores = kOwnCores, .script = R"sh(
       . "$here/torch.sh"
       lab 16
       for rank in {15..0}; do by_variables $rank $rank 16 h0 29500 120 sleeping_workers.py "$tmp" >$rank.out 2>&1 & done
@@ -150,7 +146,7 @@ static const Scenarios kTable{
       holds "$took" '<' 10.5  # The receive looks at its watches twice a second.
     )sh"},
 
-    {.name = "torch_all_to_all_ignores_shapes", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
+    {.name = "torch_all_to_all_ignores_shapes", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       trial() { ranks 100 2 other_shapes.py $1; has 2 '^rank . has'; grep '^rank . has' $log | sort >$1; }
       control trial gloo

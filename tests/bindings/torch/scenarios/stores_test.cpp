@@ -14,7 +14,7 @@ static Scenario overheard(const char* name, const char* version) {
 
 static const Scenarios kTable{
     // The ranks meet through a file in a folder like /tmp, with the usual umask.
-    {.name = "torch_file_store_leaks_key", .seconds = 15, .script = R"sh(
+    {.name = "torch_file_store_leaks_key", .script = R"sh(
       . "$here/torch.sh"
       export HOME=$tmp/home
       unset SENNIT_KEY
@@ -49,7 +49,7 @@ static const Scenarios kTable{
     )sh"},
 
     // Rank 1 is slow to start, and another user tries to take its place.
-    {.name = "torch_store_gives_key_away", .seconds = 20, .script = R"sh(
+    {.name = "torch_store_gives_key_away", .script = R"sh(
       . "$here/torch.sh"
       export HOME=$tmp/home
       unset SENNIT_KEY
@@ -66,7 +66,7 @@ static const Scenarios kTable{
     )sh"},
 
     // The control gives the stranger the job's key, and so shows that its invitation is well formed.
-    {.name = "torch_takes_strangers_key", .seconds = 30, .script = R"sh(
+    {.name = "torch_takes_strangers_key", .script = R"sh(
       . "$here/torch.sh"
       export SENNIT_ENCRYPT=1 HOME=$tmp/home MASTER_ADDR=127.0.0.1 MASTER_PORT=29500 WORLD_SIZE=2
       unset SENNIT_KEY
@@ -92,7 +92,7 @@ static const Scenarios kTable{
     )sh"},
 
     // In this and the following, two jobs of one user are starting, and a stranger can reach the stores of both.
-    {.name = "torch_rank_led_to_other_job", .seconds = 20, .script = R"sh(
+    {.name = "torch_rank_led_to_other_job", .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       control open_files open a b
@@ -100,7 +100,7 @@ static const Scenarios kTable{
     )sh"},
 
     // The stores look alike: they are of an unknown kind, or at one path in different file systems.
-    {.name = "torch_unnamed_stores_mix", .seconds = 15, .script = R"sh(
+    {.name = "torch_unnamed_stores_mix", .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       stays_out {wrapped-,}tcp://10.201.0.{1,2}:29500 || exit
@@ -131,14 +131,14 @@ static const Scenarios kTable{
     )sh"},
 
     // The jobs share a store under different prefixes, or keep their stores in folders that the stranger controls.
-    {.name = "torch_shared_stores_mix", .seconds = 15, .script = R"sh(
+    {.name = "torch_shared_stores_mix", .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       "$python" "$here/shared_stores.py"
     )sh"},
 
     // The stranger swaps a rank's prefix although a rank vouches for the server.
-    {.name = "torch_prefix_check_bypassed", .versions = {kDebian, kLatestTorch}, .seconds = 10, .script = R"sh(
+    {.name = "torch_prefix_check_bypassed", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       lab 2 clean
       control netlab on 0 sysctl -qw net.ipv6.conf.all.disable_ipv6=0
@@ -149,7 +149,7 @@ static const Scenarios kTable{
     overheard("torch_1_overheard_stores_mix", kDebian),
 
     // Honest ranks know their store by different names. Only behind a forwarded port do they need a name for the job.
-    {.name = "torch_refuses_own_store", .versions = {kDebian, kLatestTorch}, .seconds = 40, .script = R"sh(
+    {.name = "torch_refuses_own_store", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       . "$here/torch.sh"
       RAILS=2 lab 2 clean
       rank() { netlab on $1 unshare --mount sh -c "$3"' && exec timeout 100 "$python" "$@"' - "$here/named_rank.py" A "$2" $1; }

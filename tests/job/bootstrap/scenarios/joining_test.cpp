@@ -4,7 +4,7 @@
 static const sennit::test::Scenarios kTable{
     // Under mpirun the kernel picks the bootstrap server's port. Each host gets only 100 ports to pick from, so that 4
     // machines meet the coincidence as often as some 850 do with the usual 28,232.
-    {.name = "contact_point_talks_to_application", .seconds = 110, .script = R"sh(
+    {.name = "contact_point_talks_to_application", .script = R"sh(
       lab 4
       for host in 0 1 2 3; do control netlab on $host sysctl -qw net.ipv4.ip_local_port_range="40000 40099"; done
       for ((run = 1; run <= 40 && SECONDS < 200; run++)); do

@@ -17,9 +17,8 @@ static const std::string kTrial = R"sh(
 )sh";
 
 static const sennit::test::Scenarios kTable{
-    {.name = "late_root_is_taken_for_gone", .seconds = 20, .script = kTrial + "trial sleep 0.3"},
+    {.name = "late_root_is_taken_for_gone", .script = kTrial + "trial sleep 0.3"},
     {.name = "very_late_root_waits_out_join",
-     .seconds = 60,
      .open = "A root that starts after a failed rank's launcher has gone waits out its join",
      .script = kTrial + "trial wait"},
 };

@@ -47,7 +47,7 @@ static const sennit::test::Scenarios kTable{
 
     // Whoever read the job's standard error has gone (a dropped ssh, a dead logger). The program writes nothing there.
     // One rank crashes.
-    {.name = "log_without_reader_kills_survivors", .cases = {"cat", "true"}, .seconds = 20, .script = R"sh(
+    {.name = "log_without_reader_kills_survivors", .cases = {"cat", "true"}, .script = R"sh(
       lab 4
       for host in 0 1 2 3; do
         netlab on $host env --default-signal=PIPE timeout 30 sennit run -n 4 --nodes 4 --node-rank $host \

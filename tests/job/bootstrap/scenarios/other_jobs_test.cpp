@@ -4,7 +4,7 @@
 static const sennit::test::Scenarios kTable{
     // A script runs two jobs on two machines, with and without SENNIT_PORT. The first job's rank 1 ends before its
     // rank 0.
-    {.name = "fixed_port_reaches_next_job", .seconds = 30, .script = R"sh(
+    {.name = "fixed_port_reaches_next_job", .script = R"sh(
       lab 2
       trial() {
         for host in 0 1; do
@@ -23,7 +23,7 @@ static const sennit::test::Scenarios kTable{
     // Job A runs on hosts 0, 1 and 2, loses host 0, and replaces it by host 3. Host 0 comes back, and job B is started
     // on
     // hosts 0, 4 and 5. So the jobs share no machine. Then each loses its rank 0.
-    {.name = "replacement_joins_another_job", .seconds = 20, .script = R"sh(
+    {.name = "replacement_joins_another_job", .script = R"sh(
       lab 6
       launch() { netlab on $2 sennit run -n 3 --nodes 3 --node-rank $3 "${@:4}" -- name_keeper $1 &>>$log & }
       for node in 0 1 2; do launch A $node $node --root $(netlab addr 0):7000; first=${first:-$!}; done

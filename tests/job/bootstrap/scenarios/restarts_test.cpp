@@ -22,7 +22,7 @@ static const std::string kRestartingMachines = R"sh(
 
 static const sennit::test::Scenarios kTable{
     // Rank 1's machine is cut off, the rank is restarted on another, and rank 0 calls refresh(). Then the cut heals.
-    {.name = "replaced_rank_still_writes", .seconds = 20, .script = R"sh(
+    {.name = "replaced_rank_still_writes", .script = R"sh(
       lab 3
       netlab on 0 two_lives root & root=$!
       netlab on 1 two_lives first &
@@ -38,7 +38,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Rank 1's second life is cut off and replaced by a third before rank 0 has called refresh(). Then the cut heals.
-    {.name = "unannounced_life_still_writes", .cases = {"0", "1030"}, .seconds = 20, .script = R"sh(
+    {.name = "unannounced_life_still_writes", .cases = {"0", "1030"}, .script = R"sh(
       lab 3
       netlab on 0 three_lives root $1 & root=$!
       netlab on 1 three_lives first
@@ -54,7 +54,7 @@ static const sennit::test::Scenarios kTable{
       wait $root
     )sh"},
 
-    {.name = "restart_admits_ancient_life", .cases = {"1", "1040"}, .seconds = 45, .script = R"sh(
+    {.name = "restart_admits_ancient_life", .cases = {"1", "1040"}, .script = R"sh(
       lab 4
       netlab on 0 ancient_life root &
       netlab on 2 ancient_life passing 2 & first=$!
@@ -71,7 +71,6 @@ static const sennit::test::Scenarios kTable{
     // One machine restarts twice between two calls of the other.
     {.name = "refresh_fails_for_ever_after_ports_move",
      .cases = {"refresh 0", "recover 0", "refresh 20000-20099", "recover 20000-20099"},
-     .seconds = 15,
      .script = kRestartingMachines + R"sh(
       lab 2; nodes=2 ranks=12 program="late_caller $1"; export SENNIT_PORT=$2
       for round in 1 2; do
@@ -85,10 +84,7 @@ static const sennit::test::Scenarios kTable{
 
     // Machines 1 and 2 restart. Machine 1 then pauses, which holds `refresh` up, and meanwhile machine 2 restarts
     // again.
-    {.name = "refresh_writes_off_newest_life",
-     .cases = {"calm", "paused"},
-     .seconds = 40,
-     .script = kRestartingMachines + R"sh(
+    {.name = "refresh_writes_off_newest_life", .cases = {"calm", "paused"}, .script = kRestartingMachines + R"sh(
       lab 3; nodes=3 ranks=12 program=refreshing_servers; export SENNIT_PORT=20000-20099
       for round in 1 2 3 4; do
         begin; restart 1 2
@@ -105,7 +101,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A machine restarts, and is cut off before rank 0 has taken that in.
-    {.name = "refresh_waits_for_each_lost_rank_in_turn", .seconds = 20, .script = kRestartingMachines + R"sh(
+    {.name = "refresh_waits_for_each_lost_rank_in_turn", .script = kRestartingMachines + R"sh(
       lab 2; nodes=2 ranks=4
       trial() {  # CALL calm|cut MILLISECONDS
         program="late_caller $1 reports"
@@ -119,7 +115,7 @@ static const sennit::test::Scenarios kTable{
       trial refresh cut 10000
     )sh"},
 
-    {.name = "run_hangs_when_rank_needs_terminal", .seconds = 5, .script = R"sh(
+    {.name = "run_hangs_when_rank_needs_terminal", .script = R"sh(
       in_terminal() { SHELL=/bin/bash logged timeout 15 env --default-signal=TTIN,TTOU script -qec "$1" /dev/null; }
       exec </dev/null
       control in_terminal 'sennit run -n 2 echo hello'
@@ -132,7 +128,7 @@ static const sennit::test::Scenarios kTable{
       done
     )sh"},
 
-    {.name = "run_hangs_when_wrapped_rank_needs_terminal", .seconds = 15, .open = "the job hangs", .script = R"sh(
+    {.name = "run_hangs_when_wrapped_rank_needs_terminal", .open = "the job hangs", .script = R"sh(
       exec </dev/null
       ends() {
         SHELL=/bin/bash logged timeout -k 3 12 env --default-signal=TTIN,TTOU \
@@ -144,7 +140,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Another launcher's bootstrap server takes a dead rank's port, or nobody does.
-    {.name = "dead_rank_is_blamed_on_the_key", .seconds = 10, .script = R"sh(
+    {.name = "dead_rank_is_blamed_on_the_key", .script = R"sh(
       trial() {
         rm -f dead joined go; : >"$log"
         pair 90 --providers udp -- sender_to_dead & launcher=$!
@@ -168,7 +164,7 @@ static const sennit::test::Scenarios kTable{
 
     // Ranks 1 and 2 of a job with a fixed port crash, and are restarted: first rank 2 on a spare machine, then rank 1
     // on rank 2's.
-    {.name = "restart_takes_anothers_address", .seconds = 30, .script = R"sh(
+    {.name = "restart_takes_anothers_address", .script = R"sh(
       lab 5
       start() { SENNIT_PORT=7000 netlab on $1 moving_rank $2 $3 & ranks+=($!); }
       start 0 0 stays; start 3 3 stays; start 1 1 crashes; start 2 2 crashes
@@ -238,7 +234,7 @@ static const sennit::test::Scenarios kTable{
       must await 30s 8 restored
     )sh"},
 
-    {.name = "second_thread_takes_no_detour", .seconds = 20, .script = R"sh(
+    {.name = "second_thread_takes_no_detour", .script = R"sh(
       lab 4
       machines 4 7000 120 -n 4 -- "$python" "$here/refreshing_threads.py" >>$log 2>&1
       control await 60 4 ^joined
@@ -257,7 +253,7 @@ static const sennit::test::Scenarios kTable{
 
     // Twice, far apart, one rank crashes while its machine's link is down for 2 s. The job restores and saves in
     // between.
-    {.name = "restart_in_link_flap_takes_loopback", .cases = {"switch", "link"}, .seconds = 30, .script = R"sh(
+    {.name = "restart_in_link_flap_takes_loopback", .cases = {"switch", "link"}, .script = R"sh(
       lab 4
       link() { netlab on $1 ip link set eth0 $2; }
       switch() { if [[ $2 == down ]]; then netlab cut $1; else netlab heal; fi; }

@@ -150,7 +150,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 120 '' teams 9 flush; has 3 'restored 8'
       on_machines 012 '' teams; has 3 'restored 9'
     )sh"},
-    {.name = "written_off_team_restores_nothing", .seconds = 25, .script = kOwnDisks + R"sh(
+    {.name = "written_off_team_restores_nothing", .script = kOwnDisks + R"sh(
       (await 50 2 ^restored; within 30 eval '(($(pgrep -c -x python3) == 1))'; netlab on 1 kill -CONT $(pid_of 1)) &
       on_machines 012 '' teams oversleep
       has 0 'in team 1'; has 1 'errors.(Revoked|PeerFailed|WrittenOff)'
@@ -187,21 +187,21 @@ static const sennit::test::Scenarios kTable{
       control trial
       trial lose_team
     )sh"},
-    {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .seconds = 30, .script = kOwnDisks + ". $here/chained_jobs.sh"},
+    {.name = "chained_jobs", .cases = {"0 10", "2 10"}, .script = kOwnDisks + ". $here/chained_jobs.sh"},
     // The first case leaves the race to chance. In the second, team 0 restores 5 s after a crash in the other.
-    {.name = "chained_jobs_with_early_faults", .cases = {"2 10", "2 3 1 5"}, .seconds = 30, .script = kOwnDisks + R"sh(
+    {.name = "chained_jobs_with_early_faults", .cases = {"2 10", "2 3 1 5"}, .script = kOwnDisks + R"sh(
       on_machines 01 '' teams 9 flush; on_machines 10 '' teams; control has 2 'restored 9'
       rm -r disk?/a
       export EARLY_FAULTS=1 FIRST_TEAMS_DELAY=${4:-0}
       . $here/chained_jobs.sh
     )sh"},
-    {.name = "late_spare_gives_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "late_spare_gives_older_version", .script = kOwnDisks + R"sh(
       on_machines 0 '' 9 flush; SENNIT_PEER_TIMEOUT=100s on_machines 10 '--start-with 1' 10 flush
       on_machines 01 '--start-with 1' await_spare; control has 1 'restored 10'
       on_machines 01 '--start-with 1' await_spare late; has 0 'restored 9'
       SENNIT_PEER_TIMEOUT=20s on_machines 01 '--start-with 1' await_spare late; has 1 'restored 10'
     )sh"},
-    {.name = "later_spare_is_never_told", .seconds = 40, .script = kOwnDisks + R"sh(
+    {.name = "later_spare_is_never_told", .script = kOwnDisks + R"sh(
       trial() {
         rm -rf disk?/a
         on_machines 01 '' 10 flush
@@ -213,7 +213,7 @@ static const sennit::test::Scenarios kTable{
       control trial
       trial late
     )sh"},
-    {.name = "room_to_grow_refuses_whole_disks", .seconds = 25, .script = kOwnDisks + R"sh(
+    {.name = "room_to_grow_refuses_whole_disks", .script = kOwnDisks + R"sh(
       absent=2
       trial() {
         rm -rf disk?/a
@@ -224,24 +224,23 @@ static const sennit::test::Scenarios kTable{
       control trial
       trial shrink
     )sh"},
-    {.name = "absent_spares_refuse_latest_version", .seconds = 15, .script = kOwnDisks + kLacksDisks + R"sh(
+    {.name = "absent_spares_refuse_latest_version", .script = kOwnDisks + kLacksDisks + R"sh(
       on_machines 01 '' 8 flush; on_machines 02 '' 9 flush
       on_machines 01 ''; control has 2 'restored 9'
       absent=2 on_machines 01 '--start-with 2'; has 2 'restored 9'
     )sh"},
     // A write-off takes about 9.7 s. A second question would fail after 17 s.
-    {.name = "silent_team_holds_up_first_restore", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "silent_team_holds_up_first_restore", .script = kOwnDisks + R"sh(
       (await 50 1 '^pid 1'; began=$SECONDS; await 50 2 ^restored; echo $((SECONDS - began)) >took; netlab on 1 kill -KILL $(pid_of 1)) &
       on_machines 012 '' teams oversleep
       holds $(<took) '<' 15
     )sh"},
-    {.name = "silent_team_holds_up_first_flush", .seconds = 30, .script = kSilentTeam + R"sh(
+    {.name = "silent_team_holds_up_first_flush", .script = kSilentTeam + R"sh(
       control trial told 2 crash
       trial told 10 crash pause
       trial flushed 10 save pause
     )sh"},
     {.name = "first_flush_waits_for_silent_team",
-     .seconds = 20,
      .open = "The flush waits until the silent rank is written off",
      .script = kSilentTeam + "trial flushed 2 save pause"},
     {.name = "early_failure_gives_older_version", .script = kOwnDisks + R"sh(
@@ -252,7 +251,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 012 ''; has 1 'restored 10'
     )sh"},
     // Host 1 has the only copy of team 0's version, and dies between listing and reading it.
-    {.name = "lost_lender_calls_version_lost", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "lost_lender_calls_version_lost", .script = kOwnDisks + R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' signal string unistd sys/syscall) -o die.so -x c - <<<'
         int openat(int folder, const char* name, int flags, int mode) {
           if (!strcmp(name, "part-0") && !faccessat(folder, "doomed", F_OK, 0)) raise(SIGKILL);
@@ -263,7 +262,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 021 '' teams; has 1 'restored 9 in team 0'
     )sh"},
     // Host 1 has the only record of team 0's ancestors, and dies between opening and reading it.
-    {.name = "lost_lender_passes_for_bad_disk", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "lost_lender_passes_for_bad_disk", .script = kOwnDisks + R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' signal string unistd sys/syscall) -o die.so -x c - <<<'
         int openat(int folder, const char* name, int flags, int mode) {
           static int opened;
@@ -275,7 +274,7 @@ static const sennit::test::Scenarios kTable{
       has 0 '^restored|No such device'; has 1 'check the path and the machines'
     )sh"},
     // The first two machines have dropped out in turn, so neither was told of the last version.
-    {.name = "absent_spares_give_older_version", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "absent_spares_give_older_version", .script = kOwnDisks + R"sh(
       on_machines 01 '' 8 flush; SENNIT_MAY_LACK_DISKS=1 on_machines 02 '' 9 flush
       absent=2 on_machines 012 '--start-with 2'; control has 2 'restored 9'
       SENNIT_MAY_LACK_DISKS=1 on_machines 23 '' 10 flush
@@ -364,7 +363,7 @@ static const sennit::test::Scenarios kTable{
       trial flush
     )sh"},
     // One disk has not committed version 2, but a mark there shows that a job has made it durable.
-    {.name = "marked_commit_is_second_history", .seconds = 10, .script = kLacksDisks + R"sh(
+    {.name = "marked_commit_is_second_history", .script = kLacksDisks + R"sh(
       on_disks() { job 40 -n ${#1} -- $python $here/on_disks.py m@ "$@"; }
       control on_disks 01 7 flush; cp -r m1 old
       control on_disks 01 8 flush
@@ -391,7 +390,7 @@ static const sennit::test::Scenarios kTable{
       trial cut_short
     )sh"},
     // Two jobs die as disk 2 renames a folder. The next lacks disk 0 and begins afresh, and then all disks meet.
-    {.name = "takeover_hides_confirmed_history", .seconds = 10, .script = kLacksDisks + R"sh(
+    {.name = "takeover_hides_confirmed_history", .script = kLacksDisks + R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' glob signal stdlib string unistd sys/syscall) -o die.so -x c - <<<'
         int renameat(int from_folder, const char* from, int to_folder, const char* to) {
           if (strstr(from, getenv("DIE_AT")) && atoi(getenv("SENNIT_JOB_RANK")) == 1) {
@@ -416,7 +415,7 @@ static const sennit::test::Scenarios kTable{
       control trial .partial .written 4
       trial .written .durable 5
     )sh"},
-    {.name = "verify_passes_folder_that_no_job_reads", .seconds = 15, .script = R"sh(
+    {.name = "verify_passes_folder_that_no_job_reads", .script = R"sh(
       control job 40 -n 1 -- $python $here/on_disks.py saved 0 5 flush
       fresh() { rm -rf night far; cp -a saved night; }
       # `judge FOLDER...`: the command passes exactly if a job restores the version.
@@ -446,7 +445,7 @@ static const sennit::test::Scenarios kTable{
       chown 60002 a/team-1/checkpoint; chmod 755 a; logged $sennit checkpoint verify a; is $? 1; has 2 'another user'
     )sh"},
     // Host 0 has only the mark of the first history, and comes too late for the restore of the second.
-    {.name = "mark_replaces_other_historys_mark", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "mark_replaces_other_historys_mark", .script = kOwnDisks + R"sh(
       on_machines 2 '' 9 flush
       mark=$(cd disk2; echo a/*/*.durable); mkdir -p disk0/a/checkpoint; cp disk2/$mark disk0/$mark
       on_machines 10 '--start-with 1' 1 flush after_restore await_spare await_later_mark; control has 1 'restored nothing'
@@ -499,7 +498,7 @@ static const sennit::test::Scenarios kTable{
       fi
       has 0 'restored nothing in team 0'; has + 'm0/checkpoint.*SENNIT_MAY_START_FRESH=1'
     )sh"},
-    {.name = "further_teams_are_not_restored", .seconds = 15, .script = kOwnDisks + R"sh(
+    {.name = "further_teams_are_not_restored", .script = kOwnDisks + R"sh(
       control job 40 -n 3 -- $python $here/on_disks.py a 000 teams 9 flush; cp -r a before
       logged job 40 -n 2 --keep-going -- $python $here/on_disks.py a 00 teams 10 flush
       has 0 ^restored; has 2 'InvalidArgument.*work of 3 teams.*folder team-2 '
@@ -573,11 +572,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 01 '' teams; control has 2 'restored 9'
       absent=1 on_machines 0 '--start-with 1' teams; has + 'DataLost.*teams_redo_lost_work'
     )sh"},
-    {.name = "saves_in_other_order_hang",
-     .cases = {"barrier", "other"},
-     .seconds = 20,
-     .open = "No error comes",
-     .script = R"sh(
+    {.name = "saves_in_other_order_hang", .cases = {"barrier", "other"}, .open = "No error comes", .script = R"sh(
       trial() {
         logged job 20s -n 2 --keep-going -- $python $here/on_disks.py a 00 disagree "$@"
         holds $? '<' 124
@@ -593,7 +588,7 @@ static const sennit::test::Scenarios kTable{
         if job.rank == 0: job.world.abort()
         assert checkpoint.save(step=2) == 2'
     )sh"},
-    {.name = "slow_thread_fails_other_checkpoints", .seconds = 15, .script = R"sh(
+    {.name = "slow_thread_fails_other_checkpoints", .script = R"sh(
       trial() { logged must job 60 -n 2 -- $python -c 'if True:
         import concurrent.futures, sys, time, sennit
         job = sennit.join(); both = [sennit.Checkpoint(job, name=name) for name in "ab"]; [each.restore() for each in both]
@@ -602,7 +597,7 @@ static const sennit::test::Scenarios kTable{
       control trial 1
       trial 14
     )sh"},
-    {.name = "stalled_var_tmp_blocks_join", .seconds = 20, .open = "`join` waits for the disk", .script = R"sh(
+    {.name = "stalled_var_tmp_blocks_join", .open = "`join` waits for the disk", .script = R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' fcntl string unistd sys/stat) -o stall.so -x c - <<<'
         int lstat(const char* path, struct stat* facts) {
           while (strstr(path, "/var/tmp/") == path && !access("broken", F_OK)) sleep(1);
@@ -613,10 +608,7 @@ static const sennit::test::Scenarios kTable{
       touch broken
       trial 15
     )sh"},
-    {.name = "stalled_disk_blocks_flush",
-     .seconds = 25,
-     .open = "`flush` waits for as long as the disk stalls",
-     .script = R"sh(
+    {.name = "stalled_disk_blocks_flush", .open = "`flush` waits for as long as the disk stalls", .script = R"sh(
       control cc -shared -fPIC -include unistd.h -include sys/stat.h -o stall.so -x c - <<<'
         int fsync(int file) { while (!access("broken", F_OK)) mkdir("stalled", 0700), sleep(1); return fdatasync(file); }'
       trial() { logged job 20s -n 2 -- env LD_PRELOAD=$tmp/stall.so $python $here/on_disks.py $1 00 7 flush; }

@@ -59,7 +59,7 @@ static const std::string kTokens = kNotice + R"sh(
 
 static const sennit::test::Scenarios kTable{
     // The ranks have one path each. The checkpoint "mesh" is in no rank's memory when two of them leave.
-    {.name = "leavers_take_closed_checkpoint", .cases = {"closed", "unread"}, .seconds = 10, .script = R"sh(
+    {.name = "leavers_take_closed_checkpoint", .cases = {"closed", "unread"}, .script = R"sh(
       lab 3
       on_hosts() {
         local node launchers=()
@@ -80,7 +80,7 @@ static const sennit::test::Scenarios kTable{
       trial $1
     )sh"},
     // The power has failed when only host 0 had committed version 2. In the second case, that host misses the next job.
-    {.name = "leavers_take_half_committed_parts", .cases = {"0", "3"}, .seconds = 15, .script = kSpoilt + R"sh(
+    {.name = "leavers_take_half_committed_parts", .cases = {"0", "3"}, .script = kSpoilt + R"sh(
       interrupt() {
         for host in 1 2; do id=$(echo disk$host/a/*/version-2.*-1); mv $id $id.written; rm $id.durable; cp -r old$host/* disk$host/a/checkpoint; done
       }
@@ -94,7 +94,7 @@ static const sennit::test::Scenarios kTable{
       control trial true 0
       trial interrupt $1
     )sh"},
-    {.name = "heirs_damaged_file_turns_good_copy_away", .seconds = 15, .script = kSpoilt + R"sh(
+    {.name = "heirs_damaged_file_turns_good_copy_away", .script = kSpoilt + R"sh(
       trial() {
         rm -rf disk?/a; on_machines 012 '' 9 flush
         control "$@" disk0/a/*/version-*-1/part-0
@@ -105,7 +105,7 @@ static const sennit::test::Scenarios kTable{
       trial truncate -s -8
     )sh"},
     // Both copies of one part are gone, so the disks that stay cannot have the version whole, whatever they are given.
-    {.name = "leaver_succeeds_beside_lost_part", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "leaver_succeeds_beside_lost_part", .script = kHeirs + R"sh(
       trial() {
         rm -rf disk?/a; on_machines 012 '' 9 flush
         SENNIT_PEER_TIMEOUT=100s begin 012 '--start-with 2' 0; control await 60 2 '^ready with 9'
@@ -116,7 +116,7 @@ static const sennit::test::Scenarios kTable{
       trial rm 1
     )sh"},
     // The spare's disk has the only files. The process that has lent them to the job crashes, and is restarted.
-    {.name = "restarted_spare_takes_only_files", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "restarted_spare_takes_only_files", .script = kHeirs + R"sh(
       on_machines 2 '' 9 flush
       trial() {
         SENNIT_PEER_TIMEOUT=40s begin 02 '--start-with 1 --restart 1' 0; control await 60 1 '^ready with 9'
@@ -168,7 +168,7 @@ static const sennit::test::Scenarios kTable{
       touch resume; wait; has 1 ^restored
     )sh"},
     // Rank 1 has replaced another and has not restored, and nobody replaces rank 2. In turn, it inherits copies.
-    {.name = "empty_replacement_outstays_notice", .cases = {"together", "in_turn"}, .seconds = 15, .script = R"sh(
+    {.name = "empty_replacement_outstays_notice", .cases = {"together", "in_turn"}, .script = R"sh(
       SENNIT_INTERFACE=lo $sennit run -n 3 --restart 1 --notice USR1 -- $python $here/empty_replacement.py >$log 2>&1 &
       control await 60 2 ^recovers
       [[ $1 == together ]] || { kill -USR1 $(pid_of 0); control await 60 1 ^left; }
@@ -205,7 +205,7 @@ static const sennit::test::Scenarios kTable{
       kill -USR1 $(pid_of 1); wait $!; is $? 75; has 1 'keep this machine.s disk'
     )sh"},
     // The spare's disk has the only files, and it gets notice while the member is still loading its data.
-    {.name = "spare_leaves_before_folder_is_named", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "spare_leaves_before_folder_is_named", .script = kHeirs + R"sh(
       on_machines 2 '' 9 flush; export SENNIT_MAY_START_FRESH=0
       touch loading; begin 02 '--start-with 1' 0; control await 60 2 ^pid; control within 60 is_joining 1
       (await 30 1 'its disk may be needed'; rm loading) &
@@ -215,7 +215,7 @@ static const sennit::test::Scenarios kTable{
       notify 1; end
     )sh"},
     // Each rank has a path of its own, and the spare's program has not come to name that.
-    {.name = "spare_leaves_with_files_under_own_path", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "spare_leaves_with_files_under_own_path", .script = kHeirs + R"sh(
       folder=$tmp/own/m@
       begin 012 '' 0 9; control await 60 3 ^ready; await_parts 2 2 2; end; rm started.*
       SENNIT_PEER_TIMEOUT=30s begin 012 '--start-with 2' 0; control await 60 2 '^ready with 9'
@@ -223,7 +223,7 @@ static const sennit::test::Scenarios kTable{
       leave 2; is $? 75; has 1 'different paths.*keep this machine.s disk'; end
     )sh"},
     // The second rank gets notice in the job's last step.
-    {.name = "job_finishes_before_leaver", .seconds = 10, .script = kOwnDisks + R"sh(
+    {.name = "job_finishes_before_leaver", .script = kOwnDisks + R"sh(
       trial() {
         local node launchers=()
         for node in 0 1; do
@@ -242,7 +242,7 @@ static const sennit::test::Scenarios kTable{
       trial own/a 75; has 1 'keep this machine.s disk'; has 0 unfinished
     )sh"},
     // Host 0 ends up with the work of all teams, of which some has passed through another heir.
-    {.name = "team_on_notice_takes_its_disk", .seconds = 20, .script = kNotice + R"sh(
+    {.name = "team_on_notice_takes_its_disk", .script = kNotice + R"sh(
       SHRINK=1 begin 0123 '' 2 7; control await 60 4 ^ready
       take_away 3; notify 1; notify 2; suspend 0
       control $sennit checkpoint verify disk[012]/a
@@ -257,7 +257,7 @@ static const sennit::test::Scenarios kTable{
       on_machines 3210 '' teams; has 4 'restored 9'
     )sh"},
     // As it was found: each machine has two ranks, and the last save is not yet on disk. Teams of 3 are the control.
-    {.name = "machine_on_notice_takes_its_teams_disk", .seconds = 20, .script = kNotice + R"sh(
+    {.name = "machine_on_notice_takes_its_teams_disk", .script = kNotice + R"sh(
       trial() {
         rm -rf disk?/a
         DISK_EVERY=1000 SHRINK=1 begin 001122 '' $1 9; control await 60 6 ^ready
@@ -268,7 +268,7 @@ static const sennit::test::Scenarios kTable{
       trial 3 control
       trial 2
     )sh"},
-    {.name = "notice_in_recover_takes_disks_copies", .seconds = 30, .script = kNotice + R"sh(
+    {.name = "notice_in_recover_takes_disks_copies", .script = kNotice + R"sh(
       SHRINK=1 begin 0123 '' 0 8; control await 60 4 ^ready
       for slot in 3 1 2; do take_away $slot; done; suspend 0
       on_machines 3210 ''; control has 4 'restored 8'
@@ -304,10 +304,7 @@ static const sennit::test::Scenarios kTable{
       rm -rf disk?/a; on_machines 23 '' 9 flush
       trial take_away; has 2 'restored 9'
     )sh"},
-    {.name = "leaver_without_heir_succeeds",
-     .cases = {"full", "failing", "spare", "rank"},
-     .seconds = 15,
-     .script = kHeirs + R"sh(
+    {.name = "leaver_without_heir_succeeds", .cases = {"full", "failing", "spare", "rank"}, .script = kHeirs + R"sh(
       full() { limit $1 $1 20; begin 012 '' 1 9; await_parts 1 1 1; }
       failing() { full 20; for host in 0 1; do (($1 == 20)) || control within 60 netlab on $host mount -o remount,ro $tmp/own; done; }
       spare() {
@@ -325,7 +322,7 @@ static const sennit::test::Scenarios kTable{
       end
     )sh"},
     // A disk of 7 MB has room for under three versions, and a write needs two.
-    {.name = "bequest_fills_needless_disks", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "bequest_fills_needless_disks", .script = kHeirs + R"sh(
       trial() { limit $1 $2 20; begin 012 '' 1 9; await_parts 1 1 1; must leave 2; end; }
       trial 13 13; control has_parts 0 2; control has_parts 1 2
       trial 7 13; must has_parts 0 1; must has_parts 1 2
@@ -345,7 +342,7 @@ static const sennit::test::Scenarios kTable{
       trial 7
     )sh"},
     // The leaver has 20 s of grace. Whichever heir it asks first, one of the cases stalls that.
-    {.name = "stalled_heir_holds_leaver", .cases = {"0", "1"}, .seconds = 20, .script = kHeirs + R"sh(
+    {.name = "stalled_heir_holds_leaver", .cases = {"0", "1"}, .script = kHeirs + R"sh(
       control cc -shared -fPIC -include unistd.h -o stall.so -x c - <<<'
         int fsync(int file) { while (!access(FLAG, F_OK)) usleep(20000); return fdatasync(file); }' -DFLAG="\"$tmp/own/stalled\""
       has_left() { ! netlab on 2 kill -0 $(pid_of 2) 2>/dev/null; }
@@ -359,7 +356,7 @@ static const sennit::test::Scenarios kTable{
       trial $1 stalled
     )sh"},
     // Both members get notice while the only spare is paused for 8 s. The long timeout keeps that a pause under load.
-    {.name = "paused_spare_gets_no_bequest", .seconds = 25, .script = kHeirs + R"sh(
+    {.name = "paused_spare_gets_no_bequest", .script = kHeirs + R"sh(
       trial() {
         limit 20 20 20; touch held
         SENNIT_PEER_TIMEOUT=30s begin 012 '--start-with 2' 0 9; await_parts 2 2 0
@@ -375,7 +372,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
     // Both members get notice while the spares are paused for 4 s. Half way the leader is killed, except in the
     // control.
-    {.name = "leaver_forgets_spares_after_leader_dies", .seconds = 25, .script = kHeirs + R"sh(
+    {.name = "leaver_forgets_spares_after_leader_dies", .script = kHeirs + R"sh(
       spares() { for slot in 2 3; do netlab on $slot kill -$1 $(pid_of $slot); done; }
       trial() {
         limit 20 20 20 20; touch held
@@ -392,10 +389,7 @@ static const sennit::test::Scenarios kTable{
       trial KILL
     )sh"},
     // Disk 0 has room, and takes 2 s to sync a part. Disk 1 has room for under three versions.
-    {.name = "slow_heir_fills_cramped_disk",
-     .seconds = 15,
-     .open = "The cramped disk gets the files too",
-     .script = kHeirs + R"sh(
+    {.name = "slow_heir_fills_cramped_disk", .open = "The cramped disk gets the files too", .script = kHeirs + R"sh(
       control cc -shared -fPIC $(printf -- '-include %s.h ' stdio string unistd) -o slow.so -x c - <<<'
         int fsync(int file) {
           char link[32], path[4096] = "";
@@ -412,7 +406,7 @@ static const sennit::test::Scenarios kTable{
       trial slow
     )sh"},
     // The version has 5 MB. A slow disk makes both leavers send it at once.
-    {.name = "leavers_crowd_out_their_own_files", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "leavers_crowd_out_their_own_files", .script = kHeirs + R"sh(
       control cc -shared -fPIC -include unistd.h -o slow.so -x c - <<<'
         int fsync(int file) { if (!access(FLAG, F_OK)) usleep(50000); return fdatasync(file); }' -DFLAG="\"$tmp/own/slow\""
       trial() {
@@ -428,7 +422,7 @@ static const sennit::test::Scenarios kTable{
       trial 6
     )sh"},
     // With this timeout, a question to a machine that has left would outlast the limit.
-    {.name = "flush_asks_departed_lenders", .seconds = 15, .script = kHeirs + R"sh(
+    {.name = "flush_asks_departed_lenders", .script = kHeirs + R"sh(
       has_left() { ! netlab on $1 kill -0 $(pid_of $1) 2>/dev/null; }
       trial() {
         SENNIT_PEER_TIMEOUT=100s begin 0123 '' 1 "$@"; control await 60 4 ^ready; rm started.*

@@ -70,7 +70,7 @@ static const sennit::test::Scenarios kWordsTable{
       control trial
       trial crash:12
     )sh"},
-    {.name = "ordinary_jobs_need_no_word", .seconds = 10, .script = kWordless + R"sh(
+    {.name = "ordinary_jobs_need_no_word", .script = kWordless + R"sh(
       unset SENNIT_MAY_GROW SENNIT_MAY_SHRINK
       # Every rank fails once before it has saved anything.
       for size in 1 2; do

@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // One rank falls silent, once. No other rank's collective may then wait for more than 10 s.
-    {.name = "barrier_swallows_silence", .cases = {"control", "job"}, .seconds = 40, .cores = 4, .script = R"sh(
+    {.name = "barrier_swallows_silence", .cases = {"control", "job"}, .cores = 4, .script = R"sh(
       for key in {0..9}; do
         SENNIT_KEY=key-$key timeout -s KILL 25s sennit run -n 12 --providers udp -- stop_after_barrier $1 >>$log &
         sleep 1
@@ -14,7 +14,7 @@ static const sennit::test::Scenarios kTable{
 
     // A call with a silent member must fail within 10 s, whichever other rank stops meanwhile. "Rank 12" is nobody: the
     // control.
-    {.name = "only_watcher_takes_news_with_it", .seconds = 40, .script = R"sh(
+    {.name = "only_watcher_takes_news_with_it", .script = R"sh(
       for second in {0..10} 12; do
         SENNIT_KEY=key-$second timeout -s KILL 30s sennit run -n 12 --providers udp -- two_stops $second >out$second &
         sleep 0.5
@@ -25,7 +25,7 @@ static const sennit::test::Scenarios kTable{
       holds "$(cat out* | largest)" '<=' 10
     )sh"},
 
-    {.name = "all_watchers_take_news_with_them", .seconds = 20, .open = "it takes about 16 s", .script = R"sh(
+    {.name = "all_watchers_take_news_with_them", .open = "it takes about 16 s", .script = R"sh(
       sennit run -n 12 --providers udp -- two_stops 3 alone >out &
       control await 60 1 . out
       holds "$(largest <out)" '<=' 10
@@ -45,12 +45,12 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A call fails within 10 s of a member's death, also if another member is late in making the group.
-    {.name = "late_maker_hides_exit", .cases = {"call", "group"}, .seconds = 20, .script = R"sh(
+    {.name = "late_maker_hides_exit", .cases = {"call", "group"}, .script = R"sh(
       holds "$(quiet_job 60 -n 8 --keep-going -- late_maker $1 | largest)" '<' 10
     )sh"},
 
     // Most members are late. The early one watches rank 5, and not rank 6.
-    {.name = "late_watchers_miss_death", .seconds = 40, .script = R"sh(
+    {.name = "late_watchers_miss_death", .script = R"sh(
       trial() { holds "$(quiet_job 60 -n 16 --keep-going -- early_caller $1 | largest)" '<' 10; }
       control trial 5
       trial 6
@@ -67,13 +67,13 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // One rank of a machine is killed in the call's second second, or both are, while another member is late.
-    {.name = "second_exit_hides_first", .cases = {"2 2", "2 3"}, .seconds = 20, .script = R"sh(
+    {.name = "second_exit_hides_first", .cases = {"2 2", "2 3"}, .script = R"sh(
       lab 2 clean
       holds "$(SENNIT_INTERFACE=eth0 SENNIT_LOG=off machines 2 7000 60 -n 4 --keep-going -- deaths $* | largest)" '<' 12
     )sh"},
 
     // A collective that waits for a silent rank must fail within 10 s.
-    {.name = "second_failure_delays_collective", .cases = {"one", "two"}, .seconds = 20, .script = R"sh(
+    {.name = "second_failure_delays_collective", .cases = {"one", "two"}, .script = R"sh(
       SENNIT_INTERFACE=lo job 40 -n 4 --providers udp --keep-going -- "$python" "$here/two_failures.py" $1 >$log
       holds "$(awk '/^rank 0 learned/ { print $5 }' $log)" '<=' 10
     )sh"},

@@ -28,7 +28,7 @@ static const sennit::test::Scenarios kTable{
 
     // Ranks that `_exit` after `job.barrier()` must not make the barrier of a slower rank fail. To make a lost last ACK
     // likely, 70% of the shortest packets are dropped.
-    {.name = "exit_after_barrier_fails_others", .cases = {"control", "data"}, .seconds = 40, .cores = 2, .script = R"sh(
+    {.name = "exit_after_barrier_fails_others", .cases = {"control", "data"}, .cores = 2, .script = R"sh(
       lab 4 wire
       control ip netns exec lab-switch nft "add rule bridge lab cut ip length <= 100 numgen random mod 100 lt 70 drop"
       for port in {7010..7089}; do
@@ -40,7 +40,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // A rank may exit at once after `finish`. The calls that it has ended must succeed on the others, also under loss.
-    {.name = "exit_after_finish_fails_call", .seconds = 30, .script = R"sh(
+    {.name = "exit_after_finish_fails_call", .script = R"sh(
       export SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=20
       for _ in {1..20}; do
         job 60 -n 2 -- bash -c 'SENNIT_INTERFACE=127.0.0.$((1 + SENNIT_JOB_RANK)) exec finish_and_exit' &>>$log
@@ -51,7 +51,6 @@ static const sennit::test::Scenarios kTable{
     // When one rank's operation throws, every other rank's error must be `revoked`, and name that rank.
     {.name = "leaver_is_blamed",
      .cases = {"stay 20", "leave 400"},
-     .seconds = 50,
      .cores = 2,
      .script = "for _ in $(seq $2); do logged job 40 -n 7 --providers udp -- throwing_sum $1; has 7 ^told; done"},
 };

@@ -18,21 +18,21 @@ static const std::string kPausedHead = R"sh(
 
 static const sennit::test::Scenarios kTable{
     // The first rank of a machine is paused just as it should pass the news on.
-    {.name = "paused_head_holds_news_back", .cases = {"4 4"}, .seconds = 20, .script = kPausedHead},
+    {.name = "paused_head_holds_news_back", .cases = {"4 4"}, .script = kPausedHead},
 
     // The same, where no other machine is left to notice the silence.
-    {.name = "paused_head_is_only_watcher", .cases = {"2 0"}, .seconds = 20, .script = kPausedHead},
+    {.name = "paused_head_is_only_watcher", .cases = {"2 0"}, .script = kPausedHead},
 
     // One rank of a surviving job calls exit(1), returns 1 from main, or throws, while the others read its region. They
     // must get PeerFailed, and go on.
-    {.name = "dying_rank_gives_survivors_bad_key", .seconds = 120, .cores = 4, .script = R"sh(
+    {.name = "dying_rank_gives_survivors_bad_key", .cores = 4, .script = R"sh(
       trial() { job 40 -n 4 --restart 1 --grace 1 -- tile_reader $1 >$log; has 4 finished; has 0 bad_key; }
       each trial kill{,,} exit{,,,,,} return throw return throw return throw
     )sh"},
 
     // A rank of a surviving job that leaves by an exception does not wait out its 8.7 s for ranks that have revoked the
     // epoch.
-    {.name = "throwing_rank_lingers", .seconds = 30, .script = R"sh(
+    {.name = "throwing_rank_lingers", .script = R"sh(
       trial() {
         SENNIT_INTERFACE=lo job 60 -n 4 --restart 1 --providers $1 -- throwing_rank $2 >$log
         has + "left in [0-7] s"; has 4 finished
@@ -52,13 +52,12 @@ static const sennit::test::Scenarios kTable{
     // `barrier`.
     {.name = "early_halt_strands_lagging_rank",
      .cases = {"barrier spare 3", "barrier kill 2", "finish spare 3", "finish kill 2"},
-     .seconds = 30,
      .script = R"sh(
       logged job 55 -n 3 --keep-going -- "$python" "$here/paused_in_recover.py" $tmp $1 $2; has $3 ': finished'
     )sh"},
 
     // `finish` fails within 10 s if a rank of four has stopped, whether or not that is the leader.
-    {.name = "finish_fails_late", .seconds = 20, .script = R"sh(
+    {.name = "finish_fails_late", .script = R"sh(
       trial() {
         job 60 -n 4 --keep-going -- "$python" "$here/timed_finish.py" $1 >$log &
         await 40 3 finished; has 3 finished
@@ -68,7 +67,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The survivors agree, although one of four ranks is paused at every moment.
-    {.name = "pauses_in_turn_block_recovery", .seconds = 60, .script = R"sh(
+    {.name = "pauses_in_turn_block_recovery", .script = R"sh(
       trial() { job 90 -n 11 --keep-going -- "$python" "$here/pauses_in_turn.py" $1 >$log; has + "lost \[$2\]"; }
       together trial none "crash 10" "hang 10"
     )sh"},
@@ -79,7 +78,7 @@ static const sennit::test::Scenarios kTable{
      .script = "pair 40 -- starved_monitor $1; has + 'still running'"},
 
     // One rank crashes while the others compute for 150 s. The job must go on, as it does if they compute for 100 s.
-    {.name = "replacement_outwaited_by_long_step", .seconds = 150, .script = R"sh(
+    {.name = "replacement_outwaited_by_long_step", .script = R"sh(
       trial() { logged job 200 -n 3 --restart 1 -- long_step $*; has 3 'has finished'; }
       together trial "100 1" "150 0" "150 1"
     )sh"},
@@ -98,7 +97,7 @@ static const sennit::test::Scenarios kTable{
      .script = "must quiet_job 100 -n 2 -- revoking $1 >$log; has 2 'in 0 of 150 rounds'"},
 
     // Rank 1 crashes. While the others wait for its replacement, rank 2 falls silent, and then dies.
-    {.name = "second_failure_leaves_queue_silent", .seconds = 20, .script = R"sh(
+    {.name = "second_failure_leaves_queue_silent", .script = R"sh(
       sennit run -n 5 --restart 1 -- passive_target &>>$log &
       control await 40 5 ^pid
       second=$(pid_of 2)

@@ -55,7 +55,7 @@ static const sennit::test::Scenarios kTable{
     // A long-lived process with the key holds the last words of jobs that ended over a minute ago. It ends just after
     // another job, under `ulimit -n 1024`, has lost that machine's ranks in a cut of 4 s. The old words must give way.
     // That job's launcher came by `--join`: one that hosts the server has a second witness, which hides the bug.
-    {.name = "inherited_words_evict_new_ones", .seconds = 100, .script = kTwoMachines + R"sh(
+    {.name = "inherited_words_evict_new_ones", .script = kTwoMachines + R"sh(
       SENNIT_JOB_NAME=bystander "$netlab" on 0 sennit run -n 1 -- sleep 500 & bystander=$!
       sleep 1
       for name in {1..10}; do SENNIT_JOB_NAME=$name control netlab on 0 sennit run -n 30 -- finish_at_once; sleep 0.5; done
@@ -93,13 +93,10 @@ static const sennit::test::Scenarios kTable{
 
     // All ranks of the first machine of two are killed, and another program gets their ports before the launcher looks
     // at them.
-    {.name = "taken_port_hides_distant_exit",
-     .cases = {"free", "taken"},
-     .seconds = 20,
-     .script = kDistantExit + "trial $1 7000"},
+    {.name = "taken_port_hides_distant_exit", .cases = {"free", "taken"}, .script = kDistantExit + "trial $1 7000"},
 
     // The trial of taken_port_hides_distant_exit, with a cut of 4 s during which the ranks are killed.
-    {.name = "taken_port_notices_are_lost", .seconds = 50, .script = kDistantExit + R"sh(
+    {.name = "taken_port_notices_are_lost", .script = kDistantExit + R"sh(
       outage() { within 100 test -e pid0; sleep 0.5; netlab cut 0 1; sleep 4; netlab heal; }
       SENNIT_JOB_NAME=control control trial free 7000 outage
       trial taken 7001 outage

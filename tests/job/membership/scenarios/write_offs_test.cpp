@@ -23,7 +23,7 @@ static const sennit::test::Scenarios kTable{
 
     // Six jobs of 24 ranks run on 6 machines. In each, the first rank of machine 3 (rank 12) hangs, and 2 s later
     // another rank of that machine (rank 14) crashes. Ranks 13 and 15 are healthy.
-    {.name = "paused_rank_costs_its_machine", .seconds = 20, .script = R"sh(
+    {.name = "paused_rank_costs_its_machine", .script = R"sh(
       lab 6
       signal() { netlab on $(($2 / 4)) kill -$1 $(sed -n "s/^pid $2 //p" $log); }
       for port in {7001..7006}; do machines 6 $port 0 -n 24 --keep-going -- shrinker &>>$log; done
@@ -37,7 +37,7 @@ static const sennit::test::Scenarios kTable{
 
     // Eighty jobs of 3 ranks run on 3 machines. For 50 s the link of machine 0 loses 88% of its packets, as a bad cable
     // does. Nothing happens to machines 1 and 2.
-    {.name = "sick_leader_expels_healthy_machines", .seconds = 80, .script = R"sh(
+    {.name = "sick_leader_expels_healthy_machines", .script = R"sh(
       lab 3
       for port in {7000..7079}; do machines 3 $port 0 -n 3 --restart 100 -- endless_saver &>>out$port; done
       all_have_saved() { (($(grep -l 'has saved' out* | wc -l) == 80)); }
@@ -52,7 +52,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Six machines. Machine 3 is cut off for 9 s. From its 7th second on, machines 1 and 4 are paused for 4 s.
-    {.name = "short_outage_loses_checkpoint", .seconds = 40, .script = R"sh(
+    {.name = "short_outage_loses_checkpoint", .script = R"sh(
       lab 6
       # blip PID HOST runs on a host, from when it is told to. It starts no program to pause a rank, since on a busy
       # machine that can take a second. It writes down for how many milliseconds the rank was away.

@@ -101,7 +101,6 @@ static const sennit::test::Scenarios kEndings{
     // The first team waits in `finish`, and the second, on another machine, crashes or leaves with its state saved.
     {.name = "lost_team_needs_the_callers_word",
      .cases = {"cpp KILL", "python KILL", "cpp USR1"},
-     .seconds = 15,
      .script = kLaunchers + R"sh(
       speak $1; NODES=2; signal=$2; export TEAM=1
       trial() {
@@ -117,7 +116,7 @@ static const sennit::test::Scenarios kEndings{
     )sh"},
 
     // The rank of the third machine crashes. Its restart is held up until the job has finished without it.
-    {.name = "run_restarts_rank_of_finished_job", .seconds = 15, .script = kLaunchers + R"sh(
+    {.name = "run_restarts_rank_of_finished_job", .script = kLaunchers + R"sh(
       NODES=3; export SENNIT_PEER_TIMEOUT=3s
       echo '[ $SENNIT_JOB_RESTARTS = 0 ] || until [ -e loaded ]; do sleep 0.05; done; exec runs_until_end shrinks' >late
       program='sh late'

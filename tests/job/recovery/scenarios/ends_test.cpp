@@ -91,7 +91,7 @@ END
     )sh";
 
 static const sennit::test::Scenarios kTable{
-    {.name = "ways_of_leaving", .cases = languages_and_kinds(), .seconds = 20, .script = kToldInTime + R"sh(
+    {.name = "ways_of_leaving", .cases = languages_and_kinds(), .script = kToldInTime + R"sh(
       kind=$2 ranks=4 others=3
       [[ $kind != elastic ]] || ranks=5
       [[ $kind != teams ]] || others=1
@@ -114,7 +114,7 @@ static const sennit::test::Scenarios kTable{
       done
     )sh"},
 
-    {.name = "return_1_gives_readers_bad_key", .cases = {"shm", "udp"}, .seconds = 15, .script = R"sh(
+    {.name = "return_1_gives_readers_bad_key", .cases = {"shm", "udp"}, .script = R"sh(
       trial() {
         logged job 40 -n 4 --restart 1 --providers $1 -- leaving_rank plain $2 before 1
         has 0 '^has '; has 4 '^finished with 7'
@@ -123,10 +123,7 @@ static const sennit::test::Scenarios kTable{
       each trial "$1 "return{,,,,} "$1 slow_return"
     )sh"},
 
-    {.name = "return_1_hangs_surviving_job",
-     .cases = {"any_peer", "counter"},
-     .seconds = 15,
-     .script = kToldInTime + R"sh(
+    {.name = "return_1_hangs_surviving_job", .cases = {"any_peer", "counter"}, .script = kToldInTime + R"sh(
       logged job 25 -n 3 --keep-going -- early_worker 3 $1
       is $? 3
       has 2 ^told; told_in_time
@@ -134,7 +131,7 @@ static const sennit::test::Scenarios kTable{
       has 3 ^finished
     )sh"},
 
-    {.name = "destructor_waits_for_ranks_that_compute", .seconds = 8, .script = R"sh(
+    {.name = "destructor_waits_for_ranks_that_compute", .script = R"sh(
       must logged job 40 -n 3 -- early_worker 0 computes
       has 3 ^finished
       is "$(grep -m 1 -E '^(has computed|finished)' "$log")" 'has computed*'
@@ -147,7 +144,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Only an owner that seems to have failed may cost a recovery, and only one.
-    {.name = "closed_region_recovers_for_ever", .cases = {"shm", "udp"}, .seconds = 15, .script = R"sh(
+    {.name = "closed_region_recovers_for_ever", .cases = {"shm", "udp"}, .script = R"sh(
       trial() { rm -f closed* answered*; must logged job 40 -n 2 --providers $1 -- stale_key $2 $3; has 1 "^bad_key in epoch $4"; }
       each "trial $1" {plain,survive}" "{"barrier 0","throws 1"} "plain computes 0" "survive computes 1"
     )sh"},
@@ -165,7 +162,6 @@ static const sennit::test::Scenarios kTable{
     // The destructor waits for a moment, or until the others have revoked the epoch.
     {.name = "waiting_destructor_gives_readers_bad_key",
      .cases = {"plain polls", "surviving waits", "surviving barrier"},
-     .seconds = 8,
      .script = R"sh(
       logged job 40 -n 4 --restart 1 -- leaving_rank $1 $2 before 1
       has 0 '^has '; has 4 '^finished with 7'
@@ -174,7 +170,6 @@ static const sennit::test::Scenarios kTable{
     {.name = "python_return_from_with_tells_nobody", .cases = {"receive", "barrier"}, .script = kReturnFromWith},
     {.name = "python_return_from_with_hangs_job",
      .cases = {"any_peer", "region", "thread"},
-     .seconds = 12,
      .open = "rank 0 still waits",
      .script = kReturnFromWith},
 
@@ -197,7 +192,7 @@ END
       must logged job 60 -n 2 -- "$python" rank.py $1
     )sh"},
 
-    {.name = "first_to_throw_hides_error", .cases = {"data_lost", "invalid_argument"}, .seconds = 45, .script = R"sh(
+    {.name = "first_to_throw_hides_error", .cases = {"data_lost", "invalid_argument"}, .script = R"sh(
       lab 6
       for run in {1..5}; do
         : >"$log"
@@ -207,7 +202,7 @@ END
       done
     )sh"},
 
-    {.name = "python_multiprocessing_exit_fails_others", .seconds = 60, .script = R"sh(
+    {.name = "python_multiprocessing_exit_fails_others", .script = R"sh(
       lab 4 wire
       control netlab loss 20
       cat >rank.py <<'END'
@@ -229,7 +224,7 @@ END
       for run in {1..10}; do together trial $run $((run + 10)); done
     )sh"},
 
-    {.name = "other_teams_death_hides_failed_finish", .seconds = 10, .script = R"sh(
+    {.name = "other_teams_death_hides_failed_finish", .script = R"sh(
       trial() {
         logged job 60 -n 6 --keep-going -- sh -c "outlives_other_team $1; echo rank \$SENNIT_JOB_RANK status \$?"
         has 1 '^rank 0 status 1$'
@@ -249,8 +244,5 @@ END
     )sh"},
 
     // The third team's machine is cut off, or in the control killed, and a fresh one takes its place.
-    {.name = "cut_off_team_ends_its_successor",
-     .cases = {"cut", "paused3", "paused0"},
-     .seconds = 60,
-     .script = kSuccessor},
+    {.name = "cut_off_team_ends_its_successor", .cases = {"cut", "paused3", "paused0"}, .script = kSuccessor},
 };

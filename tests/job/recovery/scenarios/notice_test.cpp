@@ -99,19 +99,15 @@ constexpr const char* kJoinAtHost = R"sh(
     )sh";
 
 static const sennit::test::Scenarios kTable{
-    {.name = "second_notice_outwaits_replacements",
-     .cases = {"600 5 folder", "600 5 memory"},
-     .seconds = 10,
-     .script = kSecondNotice},
-    {.name = "second_notice_outlasts_endless_wait", .cases = {"-1 12 folder"}, .seconds = 17, .script = kSecondNotice},
+    {.name = "second_notice_outwaits_replacements", .cases = {"600 5 folder", "600 5 memory"}, .script = kSecondNotice},
+    {.name = "second_notice_outlasts_endless_wait", .cases = {"-1 12 folder"}, .script = kSecondNotice},
     {.name = "second_notice_without_folder_outlasts_endless_wait",
      .cases = {"-1 12 memory"},
-     .seconds = 17,
      .open = "the last ranks wait on",
      .script = kSecondNotice},
 
     // Each launcher has one rank, so that a machine's ranks can get notice apart. Only rank 0 stays.
-    {.name = "notice_in_endless_wait_loses_state", .seconds = 8, .script = R"sh(
+    {.name = "notice_in_endless_wait_loses_state", .script = R"sh(
       export STOP=stop WAIT_SECONDS=-1 SENNIT_PEER_TIMEOUT=3s
       start() {
         SENNIT_INTERFACE=127.0.0.$((1 + $1 / 2)) "$sennit" run -n 6 --nodes 6 --node-rank $1 --root 127.0.0.1:7000 \
@@ -130,7 +126,7 @@ static const sennit::test::Scenarios kTable{
       has 0 'error|repeats'
     )sh"},
 
-    {.name = "leaving_destroys_second_checkpoint", .cases = {"blocking", "overlapped"}, .seconds = 3, .script = R"sh(
+    {.name = "leaving_destroys_second_checkpoint", .cases = {"blocking", "overlapped"}, .script = R"sh(
       trial() {
         logged job 40 -n 4 -- two_names $1 $2
         has ${#1} 'has left'
@@ -142,13 +138,13 @@ static const sennit::test::Scenarios kTable{
       trial 012 $1
     )sh"},
 
-    {.name = "all_leave_with_unwritten_checkpoint", .seconds = 3, .script = R"sh(
+    {.name = "all_leave_with_unwritten_checkpoint", .script = R"sh(
       logged job 40 -n 3 -- two_names 012 blocking folder steps; is $? 75
       logged job 40 -n 3 -- two_names 012 blocking folder later-steps; is $? 75
       has 3 'mesh 1 has part right'
     )sh"},
 
-    {.name = "all_leave_while_spares_wait", .cases = {"1 0", "2 0", "2 -1"}, .seconds = 5, .script = R"sh(
+    {.name = "all_leave_while_spares_wait", .cases = {"1 0", "2 0", "2 -1"}, .script = R"sh(
       export STOP=stop WANTED=$1 WAIT_SECONDS=$2
       for node in 0 1; do
         SENNIT_INTERFACE=127.0.0.$((1 + node)) SENNIT_LOG=info "$sennit" run -n $((2 * $1)) --start-with $1 --nodes 2 \
@@ -166,14 +162,14 @@ static const sennit::test::Scenarios kTable{
       has 0 'error:|repeats'
     )sh"},
 
-    {.name = "notice_leaves_copies_on_one_machine", .seconds = 3, .script = R"sh(
+    {.name = "notice_leaves_copies_on_one_machine", .script = R"sh(
       lab 2 clean
       machines 2 7000 40 -n 2 --restart 1 -- killed_before_resize >>"$log" 2>&1
       wait
       has 2 'step 1 has part right'
     )sh"},
 
-    {.name = "notice_leaves_version_on_one_disk", .seconds = 3, .script = R"sh(
+    {.name = "notice_leaves_version_on_one_disk", .script = R"sh(
       lab 3 clean
       machines 3 7000 40 -n 3 --name first -- own_disks 01 >>"$log" 2>&1
       wait
@@ -183,7 +179,7 @@ static const sennit::test::Scenarios kTable{
       has 3 'step 1 has part right'
     )sh"},
 
-    {.name = "adapters_count_as_machines", .seconds = 5, .script = R"sh(
+    {.name = "adapters_count_as_machines", .script = R"sh(
       RAILS=2 lab 3 clean
       adapters=(eth0,eth1 eth1,eth0)
       for rank in {0..5}; do
@@ -197,7 +193,7 @@ static const sennit::test::Scenarios kTable{
       has 4 'of 4: epoch . part'
     )sh"},
 
-    {.name = "notice_reaches_other_container", .seconds = 3, .script = R"sh(
+    {.name = "notice_reaches_other_container", .script = R"sh(
       for node in 0 1; do
         STOP=stop unshare --pid --fork --mount-proc "$sennit" run -n 4 --nodes 2 --node-rank $node \
           --root 127.0.0.1:7000 --notice USR1 -- elastic_rank >>"$log" 2>&1 &
@@ -208,7 +204,7 @@ static const sennit::test::Scenarios kTable{
       has 2 'of 2: epoch 1 part'
     )sh"},
 
-    {.name = "run_kills_ranks_after_notice", .seconds = 5, .script = R"sh(
+    {.name = "run_kills_ranks_after_notice", .script = R"sh(
       "$sennit" run -n 3 --start-with 2 --grace 1 --notice USR1 -- \
         sh -c '[ $SENNIT_JOB_RANK = 2 ] && exec sleep 100; exec long_step' >>"$log" 2>&1 &
       control await 40 2 '^pid'
@@ -220,7 +216,7 @@ static const sennit::test::Scenarios kTable{
       has 2 'has left'
     )sh"},
 
-    {.name = "notice_kills_forked_workers", .seconds = 2, .script = R"sh(
+    {.name = "notice_kills_forked_workers", .script = R"sh(
       "$sennit" run -n 2 --notice USR1 -- long_step >>"$log" 2>&1 &
       control await 40 2 '^pid'
       kill -USR1 $! $(pid_of 0) $(pid_of 1)
@@ -238,7 +234,7 @@ static const sennit::test::Scenarios kTable{
 
     // A job takes its spares in, and then all ranks crash with their checkpoint. Notice comes while their restarts look
     // for the job, or does not come.
-    {.name = "notice_turns_crashed_job_into_success", .seconds = 25, .script = R"sh(
+    {.name = "notice_turns_crashed_job_into_success", .script = R"sh(
       trial() {
         FLUSH=5 "$sennit" run --name $1 -n 4 --start-with 2 --restart 1 --notice TERM -- saving_teams >>"$log" 2>&1 &
         control await 60 4 ^pid
@@ -254,7 +250,7 @@ static const sennit::test::Scenarios kTable{
 
     // Of two teams of one rank, the second crashes once, halfway through its work. The first is still at work, or waits
     // in `finish`.
-    {.name = "job_succeeds_without_crashed_team", .seconds = 10, .script = R"sh(
+    {.name = "job_succeeds_without_crashed_team", .script = R"sh(
       trial() {
         FOLDER=$tmp/saved-$1 TEAM=1 logged job 90 -n 2 --restart 3 -- bash -c "
           export STEPS=\$((SENNIT_JOB_RANK ? 100 : $1))
@@ -268,7 +264,6 @@ static const sennit::test::Scenarios kTable{
     // Six teams of two on three machines. Team 0 loses a rank and goes on. Then two teams of another machine lose one
     // each, 8 s apart, and wait 12 s for a replacement.
     {.name = "run_ends_running_teams_for_anothers_wait",
-     .seconds = 30,
      .open = "the first machine's launcher ends its ranks",
      .script = R"sh(
       trial() {
@@ -296,7 +291,7 @@ static const sennit::test::Scenarios kTable{
       exit $status
     )sh"},
 
-    {.name = "run_restarts_nobody_after_one_is_spent", .cases = {"once", "twice"}, .seconds = 5, .script = R"sh(
+    {.name = "run_restarts_nobody_after_one_is_spent", .cases = {"once", "twice"}, .script = R"sh(
       "$sennit" run -n 4 --start-with 3 --restart 1 -- runs_until_end shrinks >>"$log" 2>&1 &
       control await 60 4 ^pid
       kill -KILL $(pid_of 3)
@@ -308,15 +303,14 @@ static const sennit::test::Scenarios kTable{
       must await 60 2 '^pid 2'
     )sh"},
 
-    {.name = "join_finds_job_at_any_host", .cases = {"plain h1"}, .seconds = 10, .script = kJoinAtHost},
+    {.name = "join_finds_job_at_any_host", .cases = {"plain h1"}, .script = kJoinAtHost},
     {.name = "join_misses_hosts_other_address",
      .cases = {"rails h1", "ipv6 h1", "second 10.201.9.1"},
-     .seconds = 45,
      .open = "the replacement gets no answer",
      .script = kJoinAtHost},
 
     // The second machine has so many further addresses in the subnet, and the usual limit of open files.
-    {.name = "contact_points_use_up_descriptors", .cases = {"0", "100"}, .seconds = 5, .script = R"sh(
+    {.name = "contact_points_use_up_descriptors", .cases = {"0", "100"}, .script = R"sh(
       ulimit -Sn 1024
       lab 2
       for host in 0 1; do control netlab on $host mount -t tmpfs disk /var/tmp; done
@@ -328,7 +322,7 @@ static const sennit::test::Scenarios kTable{
 
     // The first machine has two addresses in one subnet. Two jobs with one port each get one of them. The first job's
     // root is there too, or on its other machine.
-    {.name = "contact_points_take_other_jobs_root", .cases = {"0", "1"}, .seconds = 5, .script = R"sh(
+    {.name = "contact_points_take_other_jobs_root", .cases = {"0", "1"}, .script = R"sh(
       lab 3
       first=$(netlab addr 0); second=${first%.*}.200
       control netlab on 0 ip addr add $second/16 dev eth0
@@ -346,10 +340,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Four machines have their own disks. Two are given back, and a later job runs on the two that stayed.
-    {.name = "resize_flushes_to_leavers_disks",
-     .cases = {"save_first", "no_restore", "no_save"},
-     .seconds = 10,
-     .script = R"sh(
+    {.name = "resize_flushes_to_leavers_disks", .cases = {"save_first", "no_restore", "no_save"}, .script = R"sh(
       cat >rank.py <<'END'
 """rank.py FOLDER ORDER: a resizable loop that saves each step. The odd ranks get notice at step 5."""
 import os, sys, sennit

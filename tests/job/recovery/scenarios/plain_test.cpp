@@ -2,19 +2,19 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "repeated_recover_reports_nobody", .seconds = 3, .script = R"sh(
+    {.name = "repeated_recover_reports_nobody", .script = R"sh(
       must logged job 120 -n 3 --restart 99 -- starved_recovery late
       has 0 WRONG
     )sh"},
 
-    {.name = "recover_spins_after_lack_of_memory", .seconds = 40, .open = "the job never goes on", .script = R"sh(
+    {.name = "recover_spins_after_lack_of_memory", .open = "the job never goes on", .script = R"sh(
       trial() { SENNIT_LOG=off logged job $2 -n 3 --restart 999 -- starved_recovery $1 && has 0 WRONG; }
       control trial fed 100
       must trial starved $((SECONDS * 5 + 60))
     )sh"},
 
     // One rank has an exception inside a save, or while its region is read. It dies of that, or lives on.
-    {.name = "failed_call_kills_plain_job", .seconds = 12, .script = R"sh(
+    {.name = "failed_call_kills_plain_job", .script = R"sh(
       ranks() { logged job 8 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; }
       trial() { ranks "$@"; has 4 'finished at step 6 in epoch [12]$'; }
       control trial kill
@@ -25,13 +25,13 @@ static const sennit::test::Scenarios kTable{
       for rank in 0 1 3; do has + "rank $rank ends: rank 2 has ended, so the job cannot recover"; done
     )sh"},
 
-    {.name = "refresh_outwaits_live_rank", .seconds = 15, .script = R"sh(
+    {.name = "refresh_outwaits_live_rank", .script = R"sh(
       trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
       control trial lives
       trial lives refresh
     )sh"},
 
-    {.name = "refresh_outwaits_owner_of_closed_region", .seconds = 15, .script = R"sh(
+    {.name = "refresh_outwaits_owner_of_closed_region", .script = R"sh(
       trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
       control trial stale
       trial stale refresh
@@ -72,7 +72,7 @@ END
     )sh"},
 
     // The server's machine is cut off for 25 s, and nobody is killed.
-    {.name = "plain_recovery_outwaits_silent_server", .seconds = 40, .script = R"sh(
+    {.name = "plain_recovery_outwaits_silent_server", .script = R"sh(
       lab 3 clean
       machines 3 7000 100 -n 3 -- "$python" "$here/plain_ring.py" outage >>"$log" 2>&1
       control await 30 3 halfway

@@ -13,7 +13,6 @@ static const std::string kTwoMachines = R"sh(
 
 static const sennit::test::Scenarios kTable{
     {.name = "minority_without_proof_waits",
-     .seconds = 35,
      .open = "`recover` neither returns nor fails",
      .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 4 -- saver; done
@@ -25,7 +24,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The first machine is cut off, and its ranks crash. The cut may outlast the two minutes of their restarts' `join`.
-    {.name = "proof_ends_with_join_timeout", .cases = {"20", "135"}, .seconds = 170, .script = kTwoMachines + R"sh(
+    {.name = "proof_ends_with_join_timeout", .cases = {"20", "135"}, .script = kTwoMachines + R"sh(
       for host in 1 0; do start $host -n 4 --restart 1 -- saver; done
       first=$!
       control await 20 4 ^saved
@@ -43,7 +42,7 @@ static const sennit::test::Scenarios kTable{
       has 4 '^finished . with step 1'
     )sh"},
 
-    {.name = "proof_outlives_killed_launcher", .seconds = 30, .script = kTwoMachines + R"sh(
+    {.name = "proof_outlives_killed_launcher", .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 4 -- saver; done
       control await 20 4 ^saved
       lose_first
@@ -55,7 +54,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Another program has taken the dead ranks' ports before their machine is started again.
-    {.name = "proof_on_disk_needs_no_port", .cases = {"0", "12"}, .seconds = 25, .script = kTwoMachines + R"sh(
+    {.name = "proof_on_disk_needs_no_port", .cases = {"0", "12"}, .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 4 -- saver; done
       control await 20 4 ^saved
       ports=$(netlab on 0 ss -Hulnp | awk '/saver/ { sub(/.*:/, "", $4); print $4 }' | sort -u)
@@ -74,7 +73,7 @@ time.sleep(100)' $ports >>"$log" &
     )sh"},
 
     // With `broken`, the flows from the last rank's own ports are broken, while all of its further flows work.
-    {.name = "minority_waits_for_ever", .cases = {"whole", "broken"}, .seconds = 20, .script = kTwoMachines + R"sh(
+    {.name = "minority_waits_for_ever", .cases = {"whole", "broken"}, .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
       control await 30 3 joined
       sleep 1
@@ -92,7 +91,6 @@ time.sleep(100)' $ports >>"$log" &
     // The first machine goes on alone, and is then lost. Whatever becomes of its disk, the second must not go on too.
     {.name = "disk_lets_only_one_side_go_on",
      .cases = {"intact written_off", "empty timed_out", "old timed_out", "read_only timed_out"},
-     .seconds = 60,
      .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
       control await 30 3 joined
@@ -111,7 +109,7 @@ time.sleep(100)' $ports >>"$log" &
     )sh"},
 
     // The very file of an old view comes back.
-    {.name = "old_record_proves_nothing", .cases = {"linked", "moved"}, .seconds = 60, .script = kTwoMachines + R"sh(
+    {.name = "old_record_proves_nothing", .cases = {"linked", "moved"}, .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
       control await 30 3 joined
       folder=/var/tmp/sennit-$EUID
@@ -128,7 +126,7 @@ time.sleep(100)' $ports >>"$log" &
     )sh"},
 
     // The file system is rolled back beneath the running system: the very same files have their old names again.
-    {.name = "rolled_back_disk_proves_nothing", .seconds = 60, .script = kTwoMachines + R"sh(
+    {.name = "rolled_back_disk_proves_nothing", .script = kTwoMachines + R"sh(
       for host in 0 1; do start $host -n 3 --keep-going -- shrinker; done
       control await 30 3 joined
       sleep 1
@@ -144,7 +142,7 @@ time.sleep(100)' $ports >>"$log" &
       has 1 "recover ended as timed_out"
     )sh"},
 
-    {.name = "forked_child_hides_no_record", .seconds = 15, .script = kTwoMachines + R"sh(
+    {.name = "forked_child_hides_no_record", .script = kTwoMachines + R"sh(
       by_hand() { RANK=$1 WORLD_SIZE=2 MASTER_ADDR=h0 netlab on $1 saver forks >>"$log" 2>&1 & }
       by_hand 0; by_hand 1
       control await 20 2 ^saved
@@ -167,7 +165,7 @@ time.sleep(100)' $ports >>"$log" &
 
     // The first of two machines is cut off for so many seconds, and its ranks crash. Its launcher lives, so the job
     // must go on after the cut.
-    {.name = "proof_of_exits_expires", .cases = {"40", "65"}, .seconds = 70, .script = R"sh(
+    {.name = "proof_of_exits_expires", .cases = {"40", "65"}, .script = R"sh(
       lab 2
       machines 2 7000 0 -n 4 --restart 1 -- saver >>$log
       control await 20 4 ^saved

@@ -74,7 +74,7 @@ static const std::string kAbsentSpare = kShortJob + R"sh(
 
 static const sennit::test::Scenarios kTable{
     // Machine 0 has all three members. The spares are cut off so many seconds before they would be admitted.
-    {.name = "dead_spares_outvote_the_job", .cases = {"0", "3"}, .seconds = 15, .script = R"sh(
+    {.name = "dead_spares_outvote_the_job", .cases = {"0", "3"}, .script = R"sh(
       lab 3
       machines 3 7000 0 -n 9 --start-with 3 --begin --keep-going -- "$python" "$here/spares.py" waits >>"$log" 2>&1
       control await 30 3 'goes on'
@@ -86,7 +86,7 @@ static const sennit::test::Scenarios kTable{
       must await 40 3 'of 3 goes on in epoch [1-9]'
     )sh"},
 
-    {.name = "paused_spare_fails_finished_job", .seconds = 40, .script = R"sh(
+    {.name = "paused_spare_fails_finished_job", .script = R"sh(
       lab 3
       machines 3 7000 75 -n 3 --start-with 2 --begin -- "$python" "$here/spares.py" >>"$log" 2>&1
       control await 30 2 'goes on'
@@ -98,19 +98,14 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The spare is away from before the job starts until it has finished.
-    {.name = "spare_without_view_fails_finished_job",
-     .cases = {"pause", "cut"},
-     .seconds = 45,
-     .script = "limit=40" + kAbsentSpare},
+    {.name = "spare_without_view_fails_finished_job", .cases = {"pause", "cut"}, .script = "limit=40" + kAbsentSpare},
     {.name = "cut_off_spare_waits_out_join",
      .cases = {"cut"},
-     .seconds = 65,
      .open = "it waits for the timeout",
      .script = "limit=60" + kAbsentSpare + "holds $SECONDS '<' 40"},
     // The first machine's launcher ends before the job has begun. It is started again after so many seconds.
     {.name = "spare_leaves_job_that_never_began",
      .cases = {"0", "25"},
-     .seconds = 45,
      .script = "program=finishes_when_full" + kShortJob + R"sh(
       start 0; start 2
       control await 60 1 'to start at h0.*spare rank 2'
@@ -122,7 +117,7 @@ static const sennit::test::Scenarios kTable{
       for launcher in "${launchers[@]:1}"; do must wait $launcher; done
       has 3 ^finished
     )sh"},
-    {.name = "unmet_spare_waits_out_join", .seconds = 30, .open = "its `join` times out", .script = kShortJob + R"sh(
+    {.name = "unmet_spare_waits_out_join", .open = "its `join` times out", .script = kShortJob + R"sh(
       control netlab cut 2
       start 0; start 1; start 2 20
       wait "${launchers[@]:0:2}"; control has 2 ^finished
@@ -131,7 +126,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // Rank 2 is stopped inside `finish`, and killed once the others have called that too.
-    {.name = "restart_calls_finished_job_failed", .seconds = 45, .script = R"sh(
+    {.name = "restart_calls_finished_job_failed", .script = R"sh(
       cat >rank.py <<'END'
 import os, time, sennit
 job = sennit.join(survive=True)
@@ -155,7 +150,7 @@ END
     )sh"},
 
     // A new IPv6 address cannot be bound until the kernel has looked for duplicates.
-    {.name = "ipv6_restart_fails_at_link_up", .seconds = 15, .script = R"sh(
+    {.name = "ipv6_restart_fails_at_link_up", .script = R"sh(
       lab 3
       for host in 0 1 2; do
         control netlab on $host sh -ec "ip -4 addr flush dev eth0; sysctl -qw net.ipv6.conf.eth0.disable_ipv6=0
@@ -168,7 +163,7 @@ END
       must await 22s 3 ^finished
     )sh"},
 
-    {.name = "distant_finish_fails_late", .seconds = 30, .open = "it takes over 11 s", .script = R"sh(
+    {.name = "distant_finish_fails_late", .open = "it takes over 11 s", .script = R"sh(
       lab 8; control netlab delay 300000
       machines 8 7000 0 -n 8 -- sh -c 'exec finishes_in_epoch $((SENNIT_JOB_RANK == 3))' >>"$log" 2>&1
       control await 60 8 ^joined
@@ -177,12 +172,12 @@ END
     )sh"},
 
     // The first machine leaves. A fresh one gets its host name, and repeats its command.
-    {.name = "begin_starts_second_job", .seconds = 20, .script = kFreshFirstMachine},
+    {.name = "begin_starts_second_job", .script = kFreshFirstMachine},
     // A limit: behind a cut only the user knows of the job. Without --begin, the fresh machine waits until it is
     // called.
-    {.name = "begin_starts_second_job_behind_cut", .cases = {"cut"}, .seconds = 30, .script = kFreshFirstMachine},
+    {.name = "begin_starts_second_job_behind_cut", .cases = {"cut"}, .script = kFreshFirstMachine},
 
-    {.name = "srun_pmix_ends_surviving_job", .seconds = 20, .script = R"sh(
+    {.name = "srun_pmix_ends_surviving_job", .script = R"sh(
       touch crash
       (await 60 3 'of 3 goes on in epoch 1' && sleep 4; touch stop) &
       "$project/tests/job/bootstrap/slurm-cluster" "cd $tmp; SENNIT_JOB_FIRST_SIZE=3 timeout 30 \
@@ -193,14 +188,11 @@ END
     )sh"},
 
     // Rank 2 is killed and has no restart left, or the first machine's launcher is. Or another launcher steps in.
-    {.name = "recover_waits_for_rank_that_failed_for_good",
-     .cases = {"rank", "relaunched"},
-     .seconds = 30,
-     .script = kFailedForGood},
-    {.name = "recover_is_late_after_lost_launcher", .cases = {"launcher"}, .seconds = 30, .script = kFailedForGood},
+    {.name = "recover_waits_for_rank_that_failed_for_good", .cases = {"rank", "relaunched"}, .script = kFailedForGood},
+    {.name = "recover_is_late_after_lost_launcher", .cases = {"launcher"}, .script = kFailedForGood},
 
     // Rank 1 is paused inside `recover`, while the others recover and rank 2 crashes again.
-    {.name = "plain_recover_gives_other_lists", .seconds = 10, .script = R"sh(
+    {.name = "plain_recover_gives_other_lists", .script = R"sh(
       trial() {
         mkdir $1; cd $1; : >"$log"
         logged job 40 -n 3 --restart 5 -- crashes_twice &
@@ -219,11 +211,11 @@ END
       must logged job 8 -n 2 -- revokes_under_lock
     )sh"},
 
-    {.name = "stopped_thread_stops_domain", .seconds = 15, .open = "the read fails", .script = R"sh(
+    {.name = "stopped_thread_stops_domain", .open = "the read fails", .script = R"sh(
       must logged job 30 -n 2 --providers udp -- stopped_waiter
     )sh"},
 
-    {.name = "unjoined_rank_costs_whole_timeout", .seconds = 15, .open = "`join` still waits", .script = R"sh(
+    {.name = "unjoined_rank_costs_whole_timeout", .open = "`join` still waits", .script = R"sh(
       export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
       RANK=1 "$python" -c 'import sennit; raise SystemExit(1)'
       RANK=0 logged timeout 15 "$python" -c 'import sennit; sennit.join()'
@@ -231,10 +223,7 @@ END
     )sh"},
 
     // Rank 5 is stopped, and rank 1 of another team crashes.
-    {.name = "silent_member_holds_up_all_teams",
-     .seconds = 10,
-     .open = "team 0 waits for the write-off",
-     .script = R"sh(
+    {.name = "silent_member_holds_up_all_teams", .open = "team 0 waits for the write-off", .script = R"sh(
       job 30 -n 6 --keep-going -- sh -c 'echo pid $SENNIT_JOB_RANK $$; exec farm 900 2 50' >>"$log" 2>&1 &
       control await 20 9 'has imaged'
       kill -STOP $(pid_of 5); kill -KILL $(pid_of 1)
@@ -242,7 +231,7 @@ END
     )sh"},
 
     // Three teams of two. In each case the keeper is killed at ten moments after so many images, which make a round.
-    {.name = "farm_ends_without_its_sum", .cases = {"7", "9", "10", "12", "13"}, .seconds = 50, .script = R"sh(
+    {.name = "farm_ends_without_its_sum", .cases = {"7", "9", "10", "12", "13"}, .script = R"sh(
       exact=$(farm 9 1 0 | tail -n 1)
       control is "$exact" '9 of 9 shots*'
       lab 3
@@ -260,7 +249,7 @@ END
       together "trial $1" {5..9}
     )sh"},
 
-    {.name = "recover_hangs_under_other_launcher", .seconds = 40, .open = "`recover` still waits", .script = R"sh(
+    {.name = "recover_hangs_under_other_launcher", .open = "`recover` still waits", .script = R"sh(
       printf '%s\n' 'import os, sennit' 'job = sennit.join()' 'try:' '  job.barrier()' '  if job.rank: os._exit(1)' \
         '  job.barrier()' 'except sennit.PeerFailed:' '  print("recovers", flush=True)' '  job.recover()' >rank.py
       logged job 60 -n 2 --keep-going -- "$python" rank.py; control is $? 1
@@ -273,7 +262,7 @@ END
 
     // The first job's rank 1 fails before it joins, and its machine goes on to the second job. A limit: only
     // their names keep the jobs apart, so a job without one is refused.
-    {.name = "jobs_of_one_name_share_ranks", .seconds = 15, .script = R"sh(
+    {.name = "jobs_of_one_name_share_ranks", .script = R"sh(
       export WORLD_SIZE=2 MASTER_ADDR=127.0.0.1
       rank() {
         RANK=$1 LABEL=$2 SENNIT_JOB_NAME=$3 timeout 10 "$python" -c 'import os, sennit; print(sennit.join().all_gather(os.environ["LABEL"]))'

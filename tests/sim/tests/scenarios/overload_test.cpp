@@ -15,7 +15,6 @@ static const sennit::test::Scenarios kTable{
     // Simulated, with no fault injected: hosts that are slow for each packet must not give each other up.
     {.name = "overload_gives_up_live_peers",
      .cases = {"slow_hosts", "full_hosts", "real_machines", "slow_root"},
-     .seconds = 20,
      .script = kFigure + R"sh(
       job="all-to-all --ranks 64 --per-host 8 --size 100K"
       slow_hosts() { each "nothing_fails $job --tunnel-us" 100 400; }
@@ -43,7 +42,6 @@ static const sennit::test::Scenarios kTable{
     // Simulated: 7,999 ranks on 1,000 machines that take 150 us for a packet send 4 KB each to a root that waits for
     // them. No fault is injected. Every message must arrive, as journal/overload.md says that it does, in 26.7 s.
     {.name = "spare_relays_collapse_gather",
-     .seconds = 20,
      .script = kFigure + "nothing_fails $gather --warm-up 1 --tunnel-us 150; has 1 '^ *delivered +7999( |$)'"},
 
     // Simulated: a link of 64 kbit/s must only be slow, and one of 700 packets a second must outlast a cut of 4.9 s.
@@ -57,7 +55,6 @@ static const sennit::test::Scenarios kTable{
     // Simulated, with no fault injected: a root whose host takes 900 us for a packet waits for 1,999 strangers. With
     // 7,999 it bears 200 us.
     {.name = "strangers_overload_slow_root",
-     .seconds = 20,
      .open = "A root that is slow for each packet gives live peers up in a gather from thousands of strangers",
      .script = kFigure + "nothing_fails ${gather/7999/1999} --tunnel-us 900"},
 

@@ -11,18 +11,18 @@ static const std::string kTwoAdapters = R"sh(
 )sh";
 
 static const sennit::test::Scenarios kTable{
-    {.name = "doctor_misjudges_second_adapter", .seconds = 35, .script = kTwoAdapters + R"sh(
+    {.name = "doctor_misjudges_second_adapter", .script = kTwoAdapters + R"sh(
       doctors eth0,eth1 1; has 0 PROBLEM; has 4 '^ok +path +UDP passes'
       control netlab unplug 1 1
       doctors eth0,eth1 1; has 2 '^PROBLEM +path'
     )sh"},
-    {.name = "doctor_tries_only_one_adapter", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
+    {.name = "doctor_tries_only_one_adapter", .cases = {"udp", "tcp"}, .script = kTwoAdapters + R"sh(
       export SENNIT_PROVIDERS=shm,$1
       doctors eth0,eth1 0; control has 0 PROBLEM
       control netlab unplug 1 1
       doctors eth0,eth1 0; has 2 "^PROBLEM +path .*$(netlab addr 1 1):"
     )sh"},
-    {.name = "doctor_crashes_on_repeated_adapter", .seconds = 10, .script = kTwoAdapters + R"sh(
+    {.name = "doctor_crashes_on_repeated_adapter", .script = kTwoAdapters + R"sh(
       doctors eth0,10.201.0.0/16,eth1 1; has 4 '^ok +path +UDP passes'
     )sh"},
     // The other doctor's header is of an earlier revision, and of this wire version.
@@ -31,13 +31,13 @@ static const sennit::test::Scenarios kTable{
       netlab on 1 bash -c 'while sleep 0.1; do printf "sdoctor\7" >/dev/udp/h0/7470; done' &
       logged netlab on 0 sennit doctor h1; has 1 '^PROBLEM +path version'; has 0 'will refuse'
     )sh"},
-    {.name = "doctor_needs_adapters_own_address", .cases = {"udp", "tcp"}, .seconds = 20, .script = kTwoAdapters + R"sh(
+    {.name = "doctor_needs_adapters_own_address", .cases = {"udp", "tcp"}, .script = kTwoAdapters + R"sh(
       export SENNIT_PROVIDERS=shm,$1
       doctors eth1 0; has 0 PROBLEM; has 2 "^ok +path +... passes .*$(netlab addr 1 1):"
       control netlab unplug 1 1
       doctors eth1 0; has 2 "^PROBLEM +path .*$(netlab addr 1 1):"
     )sh"},
-    {.name = "survey_tries_only_one_adapter", .cases = {"udp", "tcp"}, .seconds = 10, .script = kTwoAdapters + R"sh(
+    {.name = "survey_tries_only_one_adapter", .cases = {"udp", "tcp"}, .script = kTwoAdapters + R"sh(
       export SENNIT_PROVIDERS=shm,$1 SENNIT_INTERFACE=eth0,eth1
       survey() { : >"$log"; machines 2 $1 120 -n 2 -- sennit doctor --survey >>"$log" 2>&1; wait; }
       survey 7000; control has 0 PROBLEM; control has 1 '1 pairs of 2 machines'
@@ -52,7 +52,7 @@ static const sennit::test::Scenarios kTable{
         "SENNIT_TRACE=missing/trace.json missing" "SENNIT_PORT=20000-20000 widen" "SENNIT_PORT=20000-20001 widen"
     )sh"},
 
-    {.name = "doctor_passes_broken_tcp_path", .seconds = 10, .script = R"sh(
+    {.name = "doctor_passes_broken_tcp_path", .script = R"sh(
       source "$here/site.sh"
       lab 2; export SENNIT_PROVIDERS=shm,tcp
       wall 'meta l4proto udp drop' 0 1
@@ -62,7 +62,7 @@ static const sennit::test::Scenarios kTable{
       doctors; has 2 '^PROBLEM .*UDP passes .* but TCP does not'
     )sh"},
 
-    {.name = "doctor_passes_stateful_firewall", .cases = {"udp", "tcp"}, .seconds = 15, .script = R"sh(
+    {.name = "doctor_passes_stateful_firewall", .cases = {"udp", "tcp"}, .script = R"sh(
       source "$here/site.sh"
       lab 2; export SENNIT_PROVIDERS=shm,$1
       wall "ct state new $1 dport != 20000-20099 drop" 0 1
@@ -72,7 +72,7 @@ static const sennit::test::Scenarios kTable{
       doctors; has 2 '^PROBLEM +path .*not at a port that a rank would take'
     )sh"},
 
-    {.name = "doctor_passes_unlike_machines", .seconds = 15, .script = R"sh(
+    {.name = "doctor_passes_unlike_machines", .script = R"sh(
       source "$here/site.sh"
       lab 2; export SENNIT_ENCRYPT=on
       doctors SENNIT_ENCRYPT=off; has 2 '^PROBLEM +path encryption'
@@ -81,7 +81,7 @@ static const sennit::test::Scenarios kTable{
       logged netlab on 0 sennit doctor h1; has 1 '^PROBLEM +path version'
     )sh"},
 
-    {.name = "survey_passes_bad_links", .seconds = 20, .script = R"sh(
+    {.name = "survey_passes_bad_links", .script = R"sh(
       source "$here/site.sh"
       lab 3 wire
       survey() { logged machines 3 $1 120 --name survey-$1 -n 3 -- sennit doctor --survey; wait "${launchers[@]}"; }
@@ -92,7 +92,7 @@ static const sennit::test::Scenarios kTable{
       survey 7002; has 1 ^PROBLEM; has 1 "^PROBLEM +$(netlab addr 1) +large packets vanish"
     )sh"},
 
-    {.name = "survey_passes_bad_links_over_tcp", .seconds = 15, .script = R"sh(
+    {.name = "survey_passes_bad_links_over_tcp", .script = R"sh(
       source "$here/site.sh"
       lab 3 wire
       survey() { logged machines 3 $1 120 --name survey-$1 -n 3 --providers shm,tcp -- sennit doctor --survey; wait "${launchers[@]}"; }

@@ -39,7 +39,7 @@ static const sennit::test::Scenarios kTable{
       has 1 'killing 2 processes'; is "$(pgrep -xc sleep)" 0
     )sh"},
 
-    {.name = "grace_ends_recovered_job", .seconds = 10, .script = R"sh(
+    {.name = "grace_ends_recovered_job", .script = R"sh(
       trial() { logged job 60 --grace 4 "${@:3}" -- crashes_once $2; is $? 137; has $1 ^finished; }
       together trial "3 0 --name spare -n 4 --start-with 3" "6 3 --name teams -n 7 --start-with 6" "0 3 --name no-spare -n 6"
     )sh"},

@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "later_failure_hides_first_status", .seconds = 12, .script = R"sh(
+    {.name = "later_failure_hides_first_status", .script = R"sh(
       trial() { logged job 60 -n 2 -- fails_later "$@"; is $? 137; }
       control trial
       trial lets-go
@@ -14,19 +14,19 @@ static const sennit::test::Scenarios kTable{
       trial with $1
     )sh"},
 
-    {.name = "starting_spare_ends_recovered_job", .seconds = 20, .script = R"sh(
+    {.name = "starting_spare_ends_recovered_job", .script = R"sh(
       trial() { logged job 90 --grace 4 -n 5 --start-with 3 -- "$python" "$here/recovered_rank.py" $1; has 3 ^finished; }
       control trial prompt
       trial slow
     )sh"},
 
-    {.name = "run_waits_for_written_off_rank", .seconds = 35, .script = R"sh(
+    {.name = "run_waits_for_written_off_rank", .script = R"sh(
       trial() { logged job 70 --grace 4 -n 5 "$@" -- "$python" "$here/recovered_rank.py" stuck; is $? 137; }
       control trial
       trial --start-with 4
     )sh"},
 
-    {.name = "run_waits_for_rank_behind_script", .seconds = 40, .script = R"sh(
+    {.name = "run_waits_for_rank_behind_script", .script = R"sh(
       logged job 90 --grace 4 -n 5 --start-with 4 -- sh -c '"$@"; exit $?' sh "$python" "$here/recovered_rank.py" stuck
       is $? 137
     )sh"},

@@ -2,7 +2,7 @@
 #include "scenario/scenario.hpp"
 
 static const sennit::test::Scenarios kTable{
-    {.name = "top_blames_finished_ranks", .seconds = 85, .script = R"sh(
+    {.name = "top_blames_finished_ranks", .script = R"sh(
       trial() {
         rm -f up
         lab $1 clean
@@ -16,7 +16,7 @@ static const sennit::test::Scenarios kTable{
       trial 3; has 0 'slowest machine is 10.201.0.3' views
     )sh"},
 
-    {.name = "doctor_passes_bad_links_over_tcp", .cases = {"mtu", "loss"}, .seconds = 20, .script = R"sh(
+    {.name = "doctor_passes_bad_links_over_tcp", .cases = {"mtu", "loss"}, .script = R"sh(
       MTU=9000 lab 2 wire
       if [[ $1 == loss ]]; then control netlab loss 20
       else control ip netns exec "$(ip netns list | grep -o '^[^ ]*-switch')" ip link set p1 mtu 1500; fi

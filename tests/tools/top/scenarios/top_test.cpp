@@ -3,7 +3,7 @@
 
 static const sennit::test::Scenarios kTable{
     // The third of four machines sleeps in every step.
-    {.name = "top_names_slow_machine", .cases = {"udp", "tcp"}, .seconds = 10, .cores = 2, .script = R"sh(
+    {.name = "top_names_slow_machine", .cases = {"udp", "tcp"}, .cores = 2, .script = R"sh(
       lab 4 clean
       export SENNIT_PORT=20000-20099
       machines 4 7000 60 -n 8 --providers shm,$1 -- sh -c \
@@ -14,7 +14,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // One call wakes all ranks of a machine, and most of them then wait for the core.
-    {.name = "top_sees_waits_on_one_core", .seconds = 10, .script = R"sh(
+    {.name = "top_sees_waits_on_one_core", .script = R"sh(
       lab 3 clean
       machines 3 7000 60 -n 48 -- taskset -c "$(taskset -cp $$ | grep -oE '[0-9]+$')" sh -c \
         'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 2 ? 20000 : 0))'
@@ -25,7 +25,7 @@ static const sennit::test::Scenarios kTable{
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
-    {.name = "top_serves_metrics_on_loopback", .seconds = 10, .script = R"sh(
+    {.name = "top_serves_metrics_on_loopback", .script = R"sh(
       SENNIT_JOB_NAME=dusk job 60 -n 3 -- sennit night --survive --steps 100000 --step-bytes 20KB --sleep-ms 20 &
       fetch() { logged "$python" -c 'import urllib.request as web; print(web.urlopen("http://127.0.0.1:9464/metrics").read().decode())'; }
       are_up() { fetch && (($(count '^sennit_rank_up\{job="dusk",machine="[0-9.]+",rank="[012]".* 1$') == $1)); }
@@ -36,7 +36,7 @@ static const sennit::test::Scenarios kTable{
       must within 5 are_up 2
     )sh"},
 
-    {.name = "second_top_calls_ranks_silent", .seconds = 30, .script = R"sh(
+    {.name = "second_top_calls_ranks_silent", .script = R"sh(
       lab 3 clean
       machines 3 7000 90 -n 6 -- sh -c \
         'exec sennit night --steps 100000 --step-bytes 20KB --sleep-ms $(($(hostname | tr -d h) == 1 ? 2000 : 0))'
@@ -61,7 +61,7 @@ static const sennit::test::Scenarios kTable{
     )sh"},
 
     // The job waits for the third machine's rank, which is stopped while the view runs.
-    {.name = "top_forgets_stopped_machine", .seconds = 55, .script = R"sh(
+    {.name = "top_forgets_stopped_machine", .script = R"sh(
       cat >rank.py <<'END'
 import os, time, sennit
 job = sennit.join()
@@ -82,7 +82,7 @@ END
       has + '3 machines' later; has 0 '2 machines' later
     )sh"},
 
-    {.name = "top_shows_only_one_team", .seconds = 10, .script = R"sh(
+    {.name = "top_shows_only_one_team", .script = R"sh(
       lab 3 clean
       machines 3 7000 60 -n 6 --begin -- stepping_teams
       sees_all() { logged netlab on 0 sennit top --once --job farm; (($(count '^farm: 6 ranks on 3 machines') == 1)); }
@@ -91,20 +91,20 @@ END
       has 2 "%  $(netlab addr 2)\$"
     )sh"},
 
-    {.name = "top_blames_unneeded_rank", .seconds = 10, .script = R"sh(
+    {.name = "top_blames_unneeded_rank", .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper named
       has 1 'No machine stands out'
     )sh"},
 
-    {.name = "top_is_misled_by_standing_receive", .seconds = 10, .script = R"sh(
+    {.name = "top_is_misled_by_standing_receive", .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper any
       has 1 'No machine stands out'
     )sh"},
 
     // The second rank reads most calls late, and has nothing to do.
-    {.name = "top_blames_resting_rank", .seconds = 15, .script = R"sh(
+    {.name = "top_blames_resting_rank", .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper named
       rank=$(netlab on 1 pgrep -x beside_sleeper)
@@ -114,10 +114,7 @@ END
     )sh"},
 
     // The third machine computes, while the others wait for it in that call.
-    {.name = "top_is_blind_in_recover_and_finish",
-     .cases = {"barrier", "finish", "recover"},
-     .seconds = 10,
-     .script = R"sh(
+    {.name = "top_is_blind_in_recover_and_finish", .cases = {"barrier", "finish", "recover"}, .script = R"sh(
       cat >rank.py <<'END'
 import contextlib, os, sys, time, sennit
 job = sennit.join(survive=True)
@@ -138,7 +135,7 @@ END
       has 1 "The slowest machine is $(netlab addr 2)\.\$"
     )sh"},
 
-    {.name = "many_tops_call_ranks_silent", .seconds = 15, .script = R"sh(
+    {.name = "many_tops_call_ranks_silent", .script = R"sh(
       source "$here/views.sh"
       view_of 3 3 beside_sleeper named
       is_whole() { must sees '3 ranks on 3 machines'; has 0 silent; }
@@ -146,7 +143,7 @@ END
     )sh"},
 
     // The view begins while only the first machine's ranks have started.
-    {.name = "top_finds_job_that_was_joining", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "top_finds_job_that_was_joining", .cores = 2, .script = R"sh(
       lab 6 clean
       machines 6 7000 120 -n 96 -- sh -c \
         'until [ $(hostname) = h0 -o -e go ]; do sleep 0.5; done; exec sennit night --step-bytes 20KB --sleep-ms 100000'
@@ -157,10 +154,7 @@ END
     )sh"},
 
     // The job goes on by other paths. Then a rank behind the fault is stopped, and only that one is silent.
-    {.name = "top_calls_rerouted_rank_silent",
-     .cases = {"adapter", "own_adapter", "detour"},
-     .seconds = 25,
-     .script = R"sh(
+    {.name = "top_calls_rerouted_rank_silent", .cases = {"adapter", "own_adapter", "detour"}, .script = R"sh(
       adapter() { netlab unplug 1 0; }; own_adapter() { netlab unplug 0 0; }; detour() { netlab cut 0 1; }
       RAILS=2 lab 3 clean
       [ $1 = detour ] || export SENNIT_INTERFACE=eth0,eth1

@@ -5,7 +5,6 @@ static const sennit::test::Scenarios kTable{
     // fi_trywait allows no sleep that would miss a count.
     {.name = "counter_trywait_sleeps_through",
      .cases = {"plain", "errors"},
-     .seconds = 20,
      .script = "FI_PROVIDER=sennit timeout -k 3 40 counter_sleeper $1"},
 
     // Reads take effect in their order, over shared memory and under loss. So many records must pass the version check.

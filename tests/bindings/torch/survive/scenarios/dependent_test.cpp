@@ -12,7 +12,6 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
   return {.name = name,
           .cases = cases,
           .versions = versions,
-          .seconds = 16,
           .cores = 2,
           .script = fmt::format(R"sh(
             source $here/compare.sh
@@ -26,7 +25,6 @@ Scenario exact(const char* name, const char* control, const std::vector<std::str
 Scenario refused(const char* name, const char* refused_case, const char* text, const char* exact_case) {
   return {.name = name,
           .versions = {kDebian, kLatestTorch},
-          .seconds = 16,
           .cores = 2,
           .script = fmt::format(R"sh(
             source $here/compare.sh
@@ -44,7 +42,6 @@ Scenario sets_method(const char* name, const std::vector<std::string>& cases, co
   return {.name = name,
           .cases = cases,
           .versions = {kDebian, kLatestTorch},
-          .seconds = 16,
           .cores = 2,
           .script = fmt::format(R"sh(
             how=$1
@@ -85,7 +82,6 @@ const Scenarios kTable{
     exact("survive_uses_old_wrapper", "keeping", {"keeping+itself", "keeping+nested", "keeping+graph"}),
     {.name = "a_wrapper_from_before_a_failure_is_refused",
      .versions = {kDebian, kLatestTorch},
-     .seconds = 16,
      .cores = 2,
      .script = R"sh(
       source $here/compare.sh

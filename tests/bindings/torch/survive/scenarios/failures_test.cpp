@@ -6,19 +6,16 @@ namespace sennit::test {
 static const Scenarios kTable{
     {.name = "random_kills_leave_every_bit",
      .versions = {kDebian, kLatestTorch},
-     .seconds = 200,
      .cores = 3,
      .script = "source $here/random_kills.sh ddp 100"},
     {.name = "random_kills_leave_every_bit_of_unwaited_commits",
-     .seconds = 60,
      .cores = 3,
      .script = "source $here/random_kills.sh unwaited 10"},
     {.name = "random_kills_leave_every_bit_of_fsdp",
      .versions = {kLatestTorch},
-     .seconds = 100,
      .cores = 3,
      .script = "source $here/random_kills.sh fsdp 20"},
-    {.name = "survive_breaks_fullgraph", .versions = {kLatestTorch}, .seconds = 30, .cores = 2, .script = R"sh(
+    {.name = "survive_breaks_fullgraph", .versions = {kLatestTorch}, .cores = 2, .script = R"sh(
       source $here/compare.sh
       logged compare layers "compiled 1"
       has 1 '( 1 graphs.*){2}'
@@ -30,7 +27,6 @@ static const Scenarios kTable{
     // Only a number of ranks that is no power of two shows how a gradient was averaged.
     {.name = "gradients_in_buckets_keep_their_last_bits",
      .versions = {kDebian, kLatestTorch},
-     .seconds = 30,
      .cores = 2,
      .script = R"sh(
       source $here/compare.sh
@@ -63,7 +59,6 @@ static const Scenarios kTable{
      .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared", "Reads",
                "OwnNames", "Draws"},
      .versions = {kDebian, kLatestTorch},
-     .seconds = 15,
      .script = "$python $here/hidden_state.py $1"},
     {.name = "survive_restarts_eager_stream",
      .versions = {kDebian, kLatestTorch},
@@ -104,14 +99,14 @@ static const Scenarios kTable{
     {.name = "survive_shifts_variables_of_hooks",
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py RemovedHook"},
-    {.name = "survive_refuses_method_after_shrink", .seconds = 20, .script = R"sh(
+    {.name = "survive_refuses_method_after_shrink", .script = R"sh(
       weights() { logged job 120 -n 2 --keep-going -- $python $here/methods_that_differ.py $*; grep -m 1 ^weights $log; }
       calm=$(weights before -1); control is "$calm" 'weights *'
       is "$(weights before 7)" "$calm"
       is "$(weights if_many -1)" ''
       must grep -q 'has set the method .state.optimizer.step' $log
     )sh"},
-    {.name = "survive_refuses_compiled_lbfgs_scheduler", .versions = {kLatestTorch}, .seconds = 30, .script = R"sh(
+    {.name = "survive_refuses_compiled_lbfgs_scheduler", .versions = {kLatestTorch}, .script = R"sh(
       weights() { logged job 120 -n 2 --restart 1 -- $python $here/methods_that_differ.py $*; grep ^weights $log | uniq; }
       calm=$(weights compiled -1); control is "$calm" 'weights *'
       is "$(weights compiled 7)" "$calm"
@@ -126,7 +121,6 @@ static const Scenarios kTable{
     {.name = "survive_skips_load_of_reopened_stream", .script = "$python $here/hidden_state.py Reopened"},
     {.name = "survive_loses_layout_of_arrays",
      .versions = {kDebian, kLatestTorch},
-     .seconds = 20,
      .script = "$python $here/hidden_state.py Layouts"},
     {.name = "survive_zip_skips_batch",
      .versions = {kDebian, kLatestTorch},
@@ -143,7 +137,6 @@ static const Scenarios kTable{
     {.name = "a_change_at_any_place_of_a_loop_is_exact",
      .cases = {"steps+seldom+phases", "between_epochs+within_epochs"},
      .versions = {kDebian, kLatestTorch},
-     .seconds = 25,
      .script = "$python $here/every_place.py $tmp ${1//+/ }"},
     {.name = "uneven_commits_are_an_error", .cases = {"collective", "returned"}, .script = R"sh(
       unset PYTHONUNBUFFERED  # The ranks must write whole lines.
@@ -162,7 +155,6 @@ static const Scenarios kTable{
       has + 'rank 0 has ended its round without sending'
     )sh"},
     {.name = "survive_recv_waits_for_senders_thread",
-     .seconds = 20,
      .open = "The receiver waits until its timeout, since another thread of the sender might yet send",
      .script = R"sh(
       trial() { OMP_NUM_THREADS=1 logged job $1 -n 2 --grace 1 -- $python $here/waiting_receiver.py named $2 kept; }
@@ -175,10 +167,7 @@ static const Scenarios kTable{
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py sends || fail "it ran"
       has + 'RuntimeError: a message was sent before this commit'
     )sh"},
-    {.name = "what_cannot_be_exact_is_refused_without_a_fault",
-     .versions = {kDebian, kLatestTorch},
-     .seconds = 15,
-     .script = R"sh(
+    {.name = "what_cannot_be_exact_is_refused_without_a_fault", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       refused() { ! logged job 100 -n 1 -- $python $here/shapes.py $1 "$(mktemp -d)" || fail "$1 ran"; has 1 "$2"; }
       refused never_committing '^(.rank0.: )?    for step in state.steps'
       refused never_committing+assigning 'RuntimeError: .train. counts its own steps'

@@ -12,7 +12,6 @@ Scenario exact(const char* name, const char* program, const std::vector<std::str
                const std::vector<std::string>& versions = {kDebian, kLatestTorch}) {
   return {.name = name,
           .versions = versions,
-          .seconds = 8 * static_cast<int>(trials.size()),
           .cores = 2,
           .script = fmt::format("source $here/compare.sh; compare {} '{}'", program, fmt::join(trials, "' '"))};
 }

@@ -12,7 +12,6 @@ Scenario exact(const char* name, const char* loop, const std::vector<std::string
                const std::vector<std::string>& versions = {kDebian, kLatestTorch}) {
   return {.name = name,
           .versions = versions,
-          .seconds = 8 * static_cast<int>(ways.size()),
           .cores = 2,
           .script = fmt::format(R"sh(
             source $here/compare.sh
@@ -25,7 +24,7 @@ Scenario exact(const char* name, const char* loop, const std::vector<std::string
 
 /// Each of these folders of an earlier release must lead to the weights of a run in one piece, in so many rounds.
 Scenario older_epochs(const char* name, const std::vector<std::string>& folders) {
-  return {.name = name, .cases = folders, .seconds = 10, .cores = 2, .script = R"sh(
+  return {.name = name, .cases = folders, .cores = 2, .script = R"sh(
     cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/* .
     weights() { OMP_NUM_THREADS=1 must logged job 100 -n 2 -- $python $here/upgraded.py $1 3; has 2 '^weights'; grep '^weights' $log; }
     resumes() { weights $1 >found; has $((2 * $2)) '^round'; must diff expected found; }
@@ -57,11 +56,7 @@ const Scenarios kTable{
     exact("survive_unties_weight_views", "Tied", {"each_time", "kept"}),
     exact("frozen_parameters_may_have_any_dtype", "Masked", {"float32", "bool", "float8_e4m3fn"}, {kLatestTorch}),
 
-    {.name = "common_recipes_keep_every_bit",
-     .versions = {kDebian, kLatestTorch},
-     .seconds = 60,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "common_recipes_keep_every_bit", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       train() {
         OMP_NUM_THREADS=1 must logged job 250 -n 3 --restart $(($# - 2)) -- $python $here/recipes.py "$@"
         has $(($# - 2)) 'restarting it'
@@ -77,7 +72,6 @@ const Scenarios kTable{
     // The later job is on a single machine.
     {.name = "common_recipes_keep_every_bit_on_other_machines",
      .versions = {kDebian, kLatestTorch},
-     .seconds = 50,
      .cores = 3,
      .script = R"sh(
       export OMP_NUM_THREADS=1
@@ -105,14 +99,14 @@ const Scenarios kTable{
       control trial 3
       trial 2
     )sh"},
-    {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .seconds = 30, .cores = 3, .script = R"sh(
+    {.name = "survive_hangs_with_tensor_rate", .versions = {kLatestTorch}, .cores = 3, .script = R"sh(
       source $here/compare.sh
       source $project/tests/bindings/torch/paced/paced.sh
       guard=paced
       control compare tensor_rate float+{steps,epochs}" 1"
       compare tensor_rate tensor+{steps,epochs}" 1"
     )sh"},
-    {.name = "survive_leaves_scaler_amid_step", .versions = {kLatestTorch}, .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "survive_leaves_scaler_amid_step", .versions = {kLatestTorch}, .cores = 2, .script = R"sh(
       source $here/compare.sh
       ranks=3 job_seconds=50
       control compare mixed_precision "after 1"
@@ -131,7 +125,7 @@ const Scenarios kTable{
       layers unsorted
       must diff plain unsorted
     )sh"},
-    {.name = "survive_triples_commit_at_each_failure", .seconds = 30, .cores = 2, .script = R"sh(
+    {.name = "survive_triples_commit_at_each_failure", .cores = 2, .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 must logged job 80 -n 2 --restart 9 -- $python $here/repeated_failures.py $1
         has 5 'restarting it'
@@ -177,7 +171,7 @@ const Scenarios kTable{
       has 1 "ends at step 12 and the rate 0.025"
     )sh"},
     // A job of one rank looks at the model while one of two waits in step 5, and again when that has ended.
-    {.name = "survive_without_a_round_takes_folder", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "survive_without_a_round_takes_folder", .cores = 2, .script = R"sh(
       look() { must logged job 150 -n ${3:-1} -- $python $here/anchored.py $1 0; has ${3:-1} "^begins at step $2"; }
       has_version() { compgen -G "$1/checkpoint-sennit.torch/version-[67].*.durable" >/dev/null; }
       trial() {
@@ -197,7 +191,7 @@ const Scenarios kTable{
       must diff -r watched.before watched
     )sh"},
     // Two machines have their own disks, which are replaced in turn between jobs.
-    {.name = "training_folder_decays_on_own_disks", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "training_folder_decays_on_own_disks", .cores = 2, .script = R"sh(
       lab 2
       mkdir scratch disk{0,1}
       train() {
@@ -215,7 +209,7 @@ const Scenarios kTable{
       control rm -r disk1/run
       train 10
     )sh"},
-    {.name = "training_needs_word_for_empty_or_missing_disks", .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "training_needs_word_for_empty_or_missing_disks", .cores = 2, .script = R"sh(
       unset SENNIT_MAY_START_FRESH PYTHONUNBUFFERED  # The ranks must write whole lines.
       train() { logged job 100 -n 2 --restart 1 -- $python $here/allowing.py "$@"; }
       refused() { ! train $1 4 || fail "it ran"; has 0 '^has made'; has + "^sennit.*$2=True"; }
@@ -226,7 +220,7 @@ const Scenarios kTable{
       must train 12 4 may_lack_disks; has 2 'steps 3$'
     )sh"},
     // The disk is full until step 3 of the first job.
-    {.name = "training_folder_lacks_its_beginning", .seconds = 10, .cores = 2, .script = R"sh(
+    {.name = "training_folder_lacks_its_beginning", .cores = 2, .script = R"sh(
       control mount --mkdir -t tmpfs -o size=4m tmpfs disk
       train() { must logged job 150 -n 2 -- $python $here/anchored.py "$@"; }
       resume() { train $1 10; has 2 '^begins at step 5 with the anchor 0.0'; }
@@ -238,11 +232,7 @@ const Scenarios kTable{
       resume disk/run
     )sh"},
     // The first kill comes before the later job has committed.
-    {.name = "resume_drops_added_state",
-     .cases = {"older 6", "own 4", "own 10"},
-     .seconds = 15,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "resume_drops_added_state", .cases = {"older 6", "own 4", "own 10"}, .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --restart 1 -- $python $here/upgraded.py "$@"; }
       weights() { must train "$@"; has 2 '^weights'; grep '^weights' $log; }
       if [[ $1 == own ]]; then control train calm 1; else cp -r $project/tests/job/checkpoint/samples/format-1-torch-epochs/amid calm; fi
@@ -258,7 +248,7 @@ const Scenarios kTable{
       has + 'had no .state.model._modules.average|Linear cannot be committed'
     )sh"},
     // The sample is just what a loop leaves that has deleted the attribute in its first step.
-    {.name = "old_folder_revives_deleted_state", .seconds = 10, .cores = 2, .script = R"sh(
+    {.name = "old_folder_revives_deleted_state", .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded.py $1 $2 deleted; }
       resume() { train $1 3; control has 2 '^attributes'; has 0 '^attributes.*average'; }
       train own 1
@@ -269,7 +259,7 @@ const Scenarios kTable{
       resume older
     )sh"},
     // The sample was trained with AVX2. Without that, torch gives a fresh run other last bits.
-    {.name = "upgraded_folder_is_refused_after_new_layer", .seconds = 20, .cores = 2, .script = R"sh(
+    {.name = "upgraded_folder_is_refused_after_new_layer", .cores = 2, .script = R"sh(
       for name in calm killed later; do cp -r $project/tests/job/checkpoint/samples/format-1-torch-parts/best $name; done
       weights() {
         OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart $(($# - 2)) -- $python $here/upgraded_parts.py best "$@"
@@ -285,7 +275,7 @@ const Scenarios kTable{
       must diff fresh.weights later.weights
       must diff fresh.weights killed.weights
     )sh"},
-    {.name = "old_folder_detaches_what_train_sets", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "old_folder_detaches_what_train_sets", .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 control logged job 100 -n 2 -- $python $here/upgraded_parts.py mask "$@"; }
       resume() { train $1 16; control has 2 '^weights'; has 2 'with 16 losses'; grep '^weights' $log >$1.weights; }
       train own 7
@@ -295,7 +285,7 @@ const Scenarios kTable{
       must diff own.weights older.weights
     )sh"},
     // Commit 9eaccee6 went on from the sample above, up to step 9, and so left two losses out of the log.
-    {.name = "upgraded_folder_detaches_what_train_sets", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "upgraded_folder_detaches_what_train_sets", .cores = 2, .script = R"sh(
       for name in calm killed later; do cp -r $project/tests/job/checkpoint/samples/format-1-torch-5-upgraded $name; done
       weights() {
         OMP_NUM_THREADS=1 must logged job 100 -n 2 --restart $(($# - 2)) -- $python $here/upgraded_parts.py mask "$@"
@@ -308,7 +298,7 @@ const Scenarios kTable{
       must diff calm.weights later.weights
     )sh"},
     // Commit 9eaccee6 wrote the sample, up to step 7.
-    {.name = "a_folder_whose_rounds_replaced_a_model_opens_whole", .seconds = 15, .cores = 2, .script = R"sh(
+    {.name = "a_folder_whose_rounds_replaced_a_model_opens_whole", .cores = 2, .script = R"sh(
       cp -r $project/tests/job/checkpoint/samples/format-1-torch-5-replaced older
       train() { OMP_NUM_THREADS=1 logged job 100 -n 2 --restart $(($# - 3)) -- $python $here/upgraded_parts.py "$@"; }
       control train both_hooked fresh 16
@@ -319,11 +309,7 @@ const Scenarios kTable{
       has 2 '^weights'
       must diff expected <(grep '^weights' $log)
     )sh"},
-    {.name = "survive_scales_rate_in_each_job",
-     .versions = {kDebian, kLatestTorch},
-     .seconds = 20,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "survive_scales_rate_in_each_job", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       train() {
         OMP_NUM_THREADS=1 must logged job 40 -n 2 --restart 1 -- $python $here/later_jobs.py scaled_rate "$@"
         grep '^weights .* rate 0.002$' $log >$1.weights || fail "$1 has another rate"
@@ -334,11 +320,7 @@ const Scenarios kTable{
       must diff whole.weights resumed.weights
     )sh"},
     // The first job is killed after the commit that follows its second epoch.
-    {.name = "survive_keeps_draws_of_skipped_batches",
-     .versions = {kDebian, kLatestTorch},
-     .seconds = 20,
-     .cores = 2,
-     .script = R"sh(
+    {.name = "survive_keeps_draws_of_skipped_batches", .versions = {kDebian, kLatestTorch}, .cores = 2, .script = R"sh(
       train() { OMP_NUM_THREADS=1 logged job 40 -n 2 -- $python $here/later_jobs.py limited_epochs "$@"; }
       trial() {
         must train calm$1 $1
@@ -352,7 +334,7 @@ const Scenarios kTable{
       trial 4
     )sh"},
     // Four ranks are on two machines, and a third has two spares.
-    {.name = "survive_spare_changes_bits", .seconds = 30, .cores = 2, .script = R"sh(
+    {.name = "survive_spare_changes_bits", .cores = 2, .script = R"sh(
       export OMP_NUM_THREADS=1
       source $project/tests/bindings/torch/paced/paced.sh
       lab 3
@@ -378,7 +360,6 @@ const Scenarios kTable{
     {.name = "survive_notice_kills_loaders_workers",
      .cases = {"USR1", "TERM"},
      .versions = {kDebian, kLatestTorch},
-     .seconds = 15,
      .script = R"sh(
       trial() {
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/noticed_workers.py folder$2 >$log 2>&1 &
@@ -391,7 +372,7 @@ const Scenarios kTable{
       : >$log
       trial $1 2,4
     )sh"},
-    {.name = "term_kills_own_loaders_workers", .versions = {kDebian, kLatestTorch}, .seconds = 20, .script = R"sh(
+    {.name = "term_kills_own_loaders_workers", .versions = {kDebian, kLatestTorch}, .script = R"sh(
       trial() {
         : >$log
         OMP_NUM_THREADS=1 $sennit run -n 2 --notice $1 -- $python $here/own_loader.py >$log 2>&1 &
