@@ -54,7 +54,7 @@ void ContactPoints::take(const TransferResult& transfer) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) return;
-  has_met_root_ |= std::holds_alternative<Notice>(*answer) && transfer.sender == root_;
+  has_met_root_ |= std::holds_alternative<bootstrap::Notice>(*answer) && transfer.sender == root_;
   if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
   if (const auto* referral = std::get_if<Rejoined>(&*answer)) referred_ |= follow(*referral);
 }
