@@ -8,11 +8,13 @@ begin_record() {
   trap 'trap - INT TERM; kill 0' INT TERM
 }
 
+is_wanted() { [[ " ${stages[*]} " == *" $1 "* ]]; }
+
 # steps KIND STAGE...: runs the function KIND_STAGE of each stage that is wanted, has one, and has not failed yet.
 steps() {
   local stage began status
   for stage in "${@:2}"; do
-    [[ " ${stages[*]} " == *" $stage "* && ! -e $record/$stage.failed ]] && declare -F "$1_$stage" >/dev/null || continue
+    is_wanted "$stage" && [[ ! -e $record/$stage.failed ]] && declare -F "$1_$stage" >/dev/null || continue
     began=$SECONDS
     echo "== $1 $stage begins at $began s; its log is $record/$1-$stage.log"
     (set -e; "$1_$stage") >"$record/$1-$stage.log" 2>&1 </dev/null

@@ -62,6 +62,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [stricter-judges.md](stricter-judges.md): the excuses that the judges of trials lost, and those that the brief needs.
 - [known-bugs.md](known-bugs.md): what became of each bug that was known at c69290e7.
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
+- [unity-builds.md](unity-builds.md): why each folder is compiled as one unit, and what that hides.
 - [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
 - [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.
