@@ -46,4 +46,14 @@ The rule does not see a generator that `State` lacks, draws that are undone as u
 
 These fixes took about 150 lines and made none needless, so `survive` is now larger than at 9eaccee6.
 
+**A scheduler's count** was a fourth case. `islice(stream, schedule.last_epoch, None)` began at the first sample after a failure, with no error. 9eaccee6 had it too: after a failure at step 3 its set-up read a `last_epoch` of 0, and the weights differed. The last of these was built (`StepCounts`):
+
+| option | why not, or what it costs |
+|---|---|
+| Load their commit before the set-up | A rate that the set-up takes would differ, and the one path would be gone. |
+| Treat a scheduler as plain data | It refuses `state.restore(schedule=...)` and `end_older_epoch=schedule.step`, and leaves an optimizer's count. |
+| **Refuse the program's read of the counts, by whatever name** | About 60 lines. A set-up that clears or saves an optimizer's `state` needs one more word. |
+
+No rule can refuse every count. DistributedDataParallel must read a model's buffers, `num_batches_tracked` among them. And `rate = optimizer.param_groups[0]["lr"]` is right as a base rate and wrong as the present one, with the same read. Such reads keep their first values.
+
 `survive` is frozen from here on. Take the fresh process only if survivors are again found to differ from replacements.

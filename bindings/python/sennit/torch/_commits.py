@@ -20,6 +20,7 @@ from .. import _values
 from ..checkpoint import Checkpoint, Restored
 from ..errors import Error, PeerFailed
 from . import _formats
+from ._counts import Counts
 from ._detached import LentTensors, NamedParts, OpenedIterators
 from ._functions import Functions
 from ._hooks import Hooks
@@ -65,7 +66,7 @@ class Commits(Keeper):
         self._inventories = {"state": self._state}  # `restore` adds one for what `train` has made.
         self._lost_state = LostState(self._inventories.values(), self._hooks.kept)
         self._end_setup: Callable[[], object] = tuple
-        self._opened = OpenedIterators()
+        self._opened, self._counts = OpenedIterators(), Counts()
         self._first: Mapping[str, Any] = {}  # The first state, until the last commit is loaded.
         self._resumed: Restored | None = None  # That commit, if a loop has made it, until this call's loop begins.
         self._resumed_position: Any = None  # Its position.
@@ -117,9 +118,11 @@ class Commits(Keeper):
         """A call that has made no loop has not seen the commit, and so is made again with that."""
         with contextlib.closing(self._opened), self._wrappers.watching(), self._lost_state.watching():
             self._opened.watch(self._state)
+            self._counts.watch(self._state, "ask for `state.first.{}` before that")
             aliases = aliases_of(train, state, self._state)
             hooks = self._hooks.watching(self._lost_state.restores, aliases.lifted)
-            with setting_up(state, self, aliases, self._copy_of_saved) as self._end_setup, hooks:
+            setup = setting_up(state, self, aliases, self._counts, self._copy_of_saved)
+            with self._counts.watching(), setup as self._end_setup, hooks:
                 result = train(state)
                 aliases.allow()
                 if self._resumed:
@@ -148,6 +151,8 @@ class Commits(Keeper):
                 require_trained(made_by_train)
             made = self._inventories["made"] = Inventory(made_by_train, self._state.allow_pickle)
             self._opened.watch(made)
+            if not is_told:
+                self._counts.watch(made, "write `state.first.restore` in place of `state.restore`")
             if self._resumed:
                 _formats.reader(made, self._resumed)
                 if not self._first:  # This is the second call of a `train` without a loop.

@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import sys
 from collections.abc import Callable, Iterator
-from traceback import walk_stack
 from typing import Any
 
 import torch
@@ -14,6 +12,7 @@ import torch
 from . import _inventory
 from . import _kinds as kinds
 from ._aliases import Aliases
+from ._counts import Counts, is_asked_by_inventory
 from ._reach import memory_of
 from ._state import Keeper, State
 
@@ -47,14 +46,15 @@ def require_trained(made_by_train: dict[str, Any]) -> None:
 
 
 class _First:
-    def __init__(self, state: State, aliases: Aliases):
-        vars(self).update(_state=state, _aliases=aliases)
+    def __init__(self, state: State, aliases: Aliases, counts: Counts):
+        vars(self).update(_state=state, _aliases=aliases, _counts=counts)
 
     def restore(self, **made_by_train: Any) -> None:
         self._state._keeper.restore(made_by_train, True)
 
     def __getattr__(self, name: str) -> Any:
         self._aliases.allow(name)
+        self._counts.allow(name)
         return () if name == "lost_ranks" else object.__getattribute__(self._state, name)
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -63,22 +63,21 @@ class _First:
 
 @contextlib.contextmanager
 def setting_up(
-    state: State, keeper: Keeper, aliases: Aliases, copy_saved: Callable[[], Any]
+    state: State, keeper: Keeper, aliases: Aliases, counts: Counts, copy_saved: Callable[[], Any]
 ) -> Iterator[Callable[[], object]]:
     """Goes round `train`, and gives the function that ends its set-up. Until then the state has a subclass that watches
     it, so the rounds pay nothing for that."""
     cls, own = type(state), vars(state)
     unsaid = {name for name, each in own.items() if not _is_trained(each)}
     views: dict[str, Callable[[], Any]] = {
-        "first": lambda: _First(state, aliases),
+        "first": lambda: _First(state, aliases, counts),
         "saved": functools.cache(copy_saved),
     }
 
     def read(state: State, name: str) -> Any:
         is_missing = name not in own and not (name in views or name.startswith("_") or hasattr(cls, name))
-        # The commit may have what is missing, so `hasattr` must not just say no. An inventory may call a `state_dict`.
-        callers = (frame.f_globals for frame, _ in walk_stack(sys._getframe()))
-        if (name in unsaid or is_missing) and not any(each is vars(_inventory) for each in callers):
+        # The commit may have what is missing, so `hasattr` must not just say no.
+        if (name in unsaid or is_missing) and not is_asked_by_inventory():
             raise RuntimeError(_UNSAID.format(name) + (f". {_USE_STEPS}" if name == "step" else ""))
         return views[name]() if name in views and name not in own else cls.__getattribute__(state, name)
 
@@ -91,6 +90,7 @@ def setting_up(
     def end() -> None:
         views.clear()
         state.__class__ = cls
+        counts.close()
         aliases.begin_loop()
 
     members = {"__slots__": (), "__module__": cls.__module__, "__getattribute__": read, "__setattr__": write}

@@ -68,8 +68,8 @@ class State:
     `load_state_dict`, which must be there when `survive` is called, since a replacement needs them too.
 
     Until its loop begins, every call of `train` finds the whole state as the first call did. Models, optimizers,
-    schedulers and generators may be read there. For the rest, `state.first.NAME` is the state's own object, which the
-    loop restores in place, and `state.saved.NAME` is a copy of what the last commit holds.
+    schedulers and generators may be read there, but not their counts of steps. For the rest, `state.first.NAME` is the
+    state's own object, which the loop restores in place, and `state.saved.NAME` is a copy of the last commit's.
     """
 
     __slots__ = ("_keeper", "__dict__", "__weakref__")  # `_keeper` is no part of the state, and so is not in `vars`.

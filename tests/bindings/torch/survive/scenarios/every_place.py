@@ -165,6 +165,7 @@ def programs_of(loop: str) -> Any:
         file = Path(sys.argv[1], f"{loop}_{at}_{number}.py")
         if "for " not in "".join(parts[:at]):  # Before the loop.
             statement = statement.replace("state.step", "state.saved.step").replace("state.scale", "state.first.scale")
+            statement = statement.replace("state.optimizer", "state.first.optimizer")
         file.write_text(f"def train(state):{'pass'.join(parts[:at])}{statement}{'pass'.join(parts[at:])}")
         yield at, statement, runpy.run_path(str(file), globals())["train"]
 

@@ -57,7 +57,7 @@ static const Scenarios kTable{
     )sh"},
     {.name = "hidden_state_is_restored_or_refused",
      .cases = {"StatefulHooks", "WaysBack", "Samplers", "Outside", "Beginnings", "Values", "Shared", "Reads",
-               "OwnNames", "Draws"},
+               "OwnNames", "Draws", "StepCounts"},
      .versions = {kDebian, kLatestTorch},
      .script = "$python $here/hidden_state.py $1"},
     {.name = "survive_restarts_eager_stream",

@@ -796,6 +796,55 @@ class OwnNames(Trials):
         self.expect_exact(train, lambda state: setattr(state, "log", history))
 
 
+class StepCounts(Trials):
+    """Before the loop, `train` takes its position in a stream from a scheduler or an optimizer."""
+
+    def setUp(self) -> None:
+        self.own: dict[str, Any] = {}
+
+    def prepare(self, state: State) -> None:
+        state.optimizer = torch.optim.Adam(state.model.parameters())
+        add_schedule(state)
+        self.own["schedule"] = state.schedule
+
+    def train(self, position: Code, state: State) -> None:
+        stream = itertools.islice(itertools.count(1), position(state), None)
+        for number, place in zip(state.steps(STEPS), stream):
+            step(state, noise() / place)
+            self.own["schedule"].step()
+            self.assertEqual(self.own["schedule"].last_epoch, number + 1)
+
+    def test_a_read_is_refused_by_whatever_name(self) -> None:
+        for name, position in (
+            ("schedule", lambda state: state.schedule.last_epoch),
+            ("schedule", lambda _: self.own["schedule"].last_epoch),
+            ("schedule", lambda state: state.schedule._step_count - 1),
+            ("schedule", lambda state: state.schedule.state_dict()["last_epoch"]),
+            ("optimizer", lambda state: max((int(each["step"]) for each in state.optimizer.state.values()), default=0)),
+            ("optimizer", lambda state: int(state.optimizer.state_dict()["state"].get(0, {}).get("step", 0))),
+        ):
+            remedies = f"`state.saved.step`.*`state.first.{name}`"
+            self.expect_refused(remedies, functools.partial(self.train, position), self.prepare)
+        self.assertNotIn("__getattribute__", vars(torch.optim.Optimizer))
+
+    def test_either_word_makes_it_exact(self) -> None:
+        for position in (
+            lambda state: state.saved.step,
+            lambda state: state.saved.schedule.state_dict()["last_epoch"],
+            lambda state: state.first.schedule.last_epoch + len(state.first.optimizer.state) + state.saved.step,
+        ):
+            self.expect_exact(functools.partial(self.train, position), self.prepare)
+
+    def test_a_scheduler_that_train_has_made(self) -> None:
+        def position(says: bool, state: State) -> int:
+            schedule = self.own["schedule"] = torch.optim.lr_scheduler.StepLR(state.optimizer, 1)
+            (state.first if says else state).restore(schedule=schedule)
+            return int(schedule.last_epoch + state.saved.step)
+
+        self.expect_refused("`state.first.restore`", functools.partial(self.train, functools.partial(position, False)))
+        self.expect_exact(functools.partial(self.train, functools.partial(position, True)))
+
+
 class Draws(Trials):
     def test_none_may_follow_a_read_of_the_commit(self) -> None:
         def train(draw: Code, is_late: bool, state: State) -> None:
