@@ -125,6 +125,11 @@ def sample() -> None:
     log(torch.randn(1))
 
 
+def aside(draw: Any) -> None:
+    with torch.random.fork_rng(devices=[]):
+        draw()
+
+
 def sample_aside() -> None:
     with torch.random.fork_rng(devices=[]):
         torch.manual_seed(0)
@@ -166,6 +171,7 @@ def programs_of(loop: str) -> Any:
         if "for " not in "".join(parts[:at]):  # Before the loop.
             statement = statement.replace("state.step", "state.saved.step").replace("state.scale", "state.first.scale")
             statement = statement.replace("state.optimizer", "state.first.optimizer")
+            statement = statement.replace("== 0: validate()", "== 0: aside(validate)")  # It follows `state.saved`.
         file.write_text(f"def train(state):{'pass'.join(parts[:at])}{statement}{'pass'.join(parts[at:])}")
         yield at, statement, runpy.run_path(str(file), globals())["train"]
 
