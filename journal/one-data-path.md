@@ -41,7 +41,50 @@ The study had ruled out opening into the receive's buffer (0.4%, and unverified 
 
 ## What it gains
 
-**This has not been established.** The only machine was a Zen 4 with a load of 100 on 32 cores and no performance counters, so the night, the all-to-all and bulk were not timed.
+**By default, the night takes 0.52 to 0.64 of its former time on `clean`, and large transfers 0.37 to 0.56. Most of that comes from the cipher.** "Before" is 9eaccee6 and "after" is 599937c7.
+Both were built with only the package groups `build` and `bench`, so 9eaccee6 used AES-GCM by OpenSSL 3.0, and 599937c7 AEGIS-128L by VAES with AVX2. The two took turns on two otherwise idle virtual machines
+of 32 cores, both AMD EPYC of family 25, model 1 (Zen 3), with VAES and without AVX-512. No run failed, and none was left out. [The results](results/one-data-path.txt) list every run and its seed, and
+[the page on performance](../docs/performance.md#default-settings) has the commands, which ran in each commit's checkout.
+
+Nights and the all-to-all are in seconds, and transfers in ms for a GB. A cell gives the median and range of 3 runs, or of 6 on `clean` at 4 x 2 and 3 x 8.
+A speed is against the best tuned baseline over plain TCP that ran beside that commit.
+
+|  | by default, before | after | unencrypted, before | after | speed by default, before | after (worst round) |
+|---|---|---|---|---|---|---|
+| the night on `clean`, 4 x 2 | 1.37 (1.21-1.47) | 0.713 (0.635-0.822) | 0.615 (0.571-0.667) | 0.635 (0.570-0.729) | 0.56 | 1.10 (0.98) |
+| the night on `clean`, 3 x 8 | 2.17 (2.02-2.32) | 1.25 (1.12-1.38) | 1.12 (1.09-1.21) | 1.14 (1.09-1.21) | 0.64 | 1.10 (0.99) |
+| the night on `clean`, 2 x 14 | 2.06 (1.77-2.17) | 1.31 (1.13-1.42) | 1.24 (1.18-1.28) | 1.34 (1.10-1.60) | 0.73 | 1.29 (1.14) |
+| the night on `wire`, 4 x 2 | 0.788 (0.741-0.915) | 0.611 (0.584-0.662) | 0.631 (0.531-0.669) | 0.605 (0.548-0.614) | 1.18 | 1.59 (1.53) |
+| the night on `lossy`, 4 x 2 | 0.491 (0.421-0.593) | 0.385 (0.348-0.393) | 0.350 (0.333-0.388) | 0.372 (0.334-0.383) | 3.47 | 4.66 (4.41) |
+| the all-to-all on `clean`, 4 x 2 | 0.931 (0.866-1.07) | 0.530 (0.470-0.595) | 0.487 (0.436-0.514) | 0.499 (0.445-0.534) | 0.34 | 0.63 (0.61) |
+| sends of 32 MiB, four cores a side | 313 (282-328) | 138 (133-148) | 128 (110-134) | 131 (107-144) | 0.64 | 1.28 (1.16) |
+| reads of 32 MiB, four cores a side | 331 (312-342) | 185 (179-200) | 185 (182-193) | 177 (172-180) | 0.54 | 1.15 (1.00) |
+| writes of 32 MiB, four cores a side | 292 (272-340) | 138 (136-140) | 139 (130-151) | 135 (133-141) | 0.67 | 1.17 (1.11) |
+| sends of 1 MiB, one core a side | 1,136 (1,011-1,144) | 423 (393-605) | 388 (356-415) | 354 (302-511) | 0.21 | 0.45 (0.44) |
+| reads of 1 MiB, one core a side | 1,048 (1,022-1,088) | 428 (408-579) | 347 (343-353) | 374 (371-381) | 0.25 | 0.47 (0.46) |
+| writes of 1 MiB, one core a side | 1,038 (1,032-1,101) | 404 (394-480) | 283 (283-370) | 297 (295-297) | 0.20 | 0.56 (0.45) |
+
+**The path without the new cipher gains about a tenth.** With `-c sennit sennit:SENNIT_CIPHER=aes-gcm`, the night on `clean` at 4 x 2 took 1.41 s (1.07-1.49) with OpenSSL and 0.704 (0.614-0.736) by default,
+where 9eaccee6 took 1.60 (1.50-1.66). Three runs with that spread do not fix the tenth well. The same 9eaccee6 took 1.37 on the other machine, so compare only within a row.
+A site that had installed ipsec-mb gains less than the table shows: with it, [an earlier run](encryption-by-default.md) of the old path took 0.966 s, on yet another machine.
+
+**One case is slower.** An unencrypted read on one core takes 8% longer, and the ranges do not overlap. That fits the loss of the reply's train. Most other unencrypted medians are 1% to 8% worse too, and a few are better,
+but all those ranges overlap. Unencrypted, the new path gains nothing that these runs can show.
+
+| | goal | reached |
+|---|---|---|
+| the night on `clean` at 4 x 2; 3 x 8; 2 x 14 | 1.3; 1.5; 1.5 | 1.10; 1.10; 1.29 |
+| the night on `wire`; `lossy` | 2; 5 | 1.59; 4.66 |
+| the all-to-all | 0.9 | 0.63 |
+| large transfers on four cores; on one | 2; 0.85 | 1.15 to 1.28; 0.45 to 0.56 |
+| what encryption adds to the night on `clean` at 4 x 2; 3 x 8; 2 x 14 | at most 8% | 12%; 10%; nothing that shows |
+
+So the goals stay open. Even unencrypted, every one of those speeds would miss its goal, so a cheaper cipher cannot close the gap.
+Not measured were a processor with AVX-512, one without VAES, arm64, ipsec-mb, 256 busy peers, `shallow`, phases, collectives, small messages, and anything through MPI, libfabric or Python.
+
+### Each step by itself
+
+This could not be established. The machine was a Zen 4 with a load of 100 on 32 cores and no performance counters.
 These are µs of processor time for a message, for both sides in one thread over loopback, with AES-GCM and LTO. Each is the median and range of five runs in turns.
 
 | | 64 B | 256 KiB | a read of 256 KiB |
