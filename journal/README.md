@@ -63,6 +63,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [known-bugs.md](known-bugs.md): what became of each bug that was known at c69290e7.
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
 - [unity-builds.md](unity-builds.md): why each folder is compiled as one unit, and what that hides.
+- [ci.md](ci.md): the order of the stages, scheduling by measured load, and where the time goes.
 - [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
 - [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.

@@ -26,8 +26,9 @@ An older version or "nothing saved" is never excused. An error is excused only w
 | 9eaccee6 | 90 | All 9 chains were broken, by older versions, "nothing saved" and `data_lost`. 19 unfinished jobs had the status 0 on all launchers. This was an earlier draw, without faults amid notice. |
 | 310ba754 | 311 | No wrong answer, but 4 of 32 chains were broken, by the three faults below. |
 | 570dbaea with the fixes of 05899b92 | 319, from seed 3001 | No wrong byte, older version, "nothing saved", needless error or wrong status. One launcher [outlived its job](#what-is-left). |
+| 2866b0b5, after the review's fixes | 320, from seed 5001 | No wrong byte, older version, "nothing saved", `data_lost`, wrong status or hang. One chain ended in a [needless refusal](#what-is-left). |
 
-That last run had 159 jobs with teams, 763 notices, 471 disks given back, 184 stale returns, 145 crashes, 221 power cuts, 610 torn files and 1,146 restores from disk.
+The run from seed 3001 had 159 jobs with teams, 763 notices, 471 disks given back, 184 stale returns, 145 crashes, 221 power cuts, 610 torn files and 1,146 restores from disk.
 Of its jobs, 74 lacked a kept disk, 56 were refused while one was away, 94 finished and 102 had the status 75. The judge found all 12 planted errors in each of the 31 whole chains.
 An earlier run of 320 jobs from seed 2001, before copies said whether they are flushed, had no violation.
 
@@ -44,4 +45,5 @@ So the launcher would have stayed for one timeout for each restart, and the tria
 
 A crash or power cut between a token's removal and its arrival still loses it. The next job may then need `may_lack_disks`, and the trial would report that.
 Closing the gap takes two half tokens that count only together, and so a change of the format and of the model.
+In the chain of seed 5011 a job with every kept disk found one of its two tokens, and asked for `may_lack_disks`. That fits this gap, but the record was not kept, and a second run of that seed had no violation.
 A roll call does not wait for a moving token, so a `flush` could fail once. No run has shown that.

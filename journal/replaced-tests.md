@@ -506,9 +506,14 @@ A model that wrote neither change judged these.
 | `Exhaustion.RunningOutOfAddressSpaceIsAnError` | It had silently stopped running AES-GCM, whose keys are the ones that need memory. It now runs both ciphers. |
 | The tap's count of repeated ciphertexts | Weaker under AEGIS, whose key stream depends on the header. Its comparison of nonces and tags is not, and nor is the simulator's. |
 
-The same model corrected two checks of the recorded trials. Nobody else has checked these yet.
+The same model corrected two checks of the recorded trials. A third has read both changes, and found that each excuses only what it names.
 
 - **The tap took the padding of bundles for a repeated ciphertext.** `tapped` with seed 73103 counted 51. A second run, which kept the packets, counted 36, and each was 40 zeros behind the packets of a segment. No nonce came twice.
   The tap now skips a sample only if its packet is a segment, and holds only zeros from the sample's last byte on.
 - **The judge did not know that a write or atomic fails as `canceled` while its target exits,** as [exits.md](../docs/internals/exits.md) says. That gave 36 alarms in that trial and `sealed_bundles`.
   It now accepts that code only for those operations, once their target has begun to exit. The same records then showed none of these alarms.
+
+## Reads before the loop of `survive`
+
+`every_place.py` puts each of its statements at every place of a loop. Before the loop they now use `state.first.optimizer`, and the one that draws after reading `state.saved` does so under `fork_rng`, as the errors advise.
+A second model has read both edits. Every program must still be exact, and `Draws` and `StepCounts` show that the old forms are refused.
