@@ -517,3 +517,11 @@ The same model corrected two checks of the recorded trials. A third has read bot
 
 `every_place.py` puts each of its statements at every place of a loop. Before the loop they now use `state.first.optimizer`, and the one that draws after reading `state.saved` does so under `fork_rng`, as the errors advise.
 A second model has read both edits. Every program must still be exact, and `Draws` and `StepCounts` show that the old forms are refused.
+
+## The total time of a hundred kills
+
+`random_kills_leave_every_bit` ran out of time twice under PyTorch 2.13, on a machine that was loaded or had a third of its time stolen: once at its job's 560 s, in the last recovery, and once at the 600 s of every scenario, in the run without faults that follows.
+Each of its 67 or more recoveries starts an interpreter, which took 4.1 s of processor time before `survive` was called. I suspected the new checks before the loop, but a profile gave them at most 0.3 s.
+
+The job's total is gone. Each recovery keeps its guard of 60 s, and the end now has one too, where it had what was left of the 560 s. The kills, their timing and the verdicts are the same.
+The last resort of every scenario is 1,200 s, so a hang without a guard still fails, but later.

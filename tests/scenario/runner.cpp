@@ -111,7 +111,7 @@ void describe_to_ctest(const std::filesystem::path& folder) {
     const std::string test = trial.suite + "." + trial.name;
     out << fmt::format(
                "add_test({0} [[{1}/tests/scenarios]] --gtest_filter={0})\n"
-               "set_tests_properties({0} PROPERTIES LABELS [[scenario{2}{3}]] TIMEOUT 630\n"
+               "set_tests_properties({0} PROPERTIES LABELS [[scenario{2}{3}]] TIMEOUT 1230\n"
                "                     SKIP_REGULAR_EXPRESSION [=[\\[  SKIPPED \\]]=])\n",
                test, SENNIT_BUILD_DIR, trial.version.empty() ? "" : ";latest", trial.row.open.empty() ? "" : ";open")
         << room_for(test, trial.row);

@@ -4,7 +4,10 @@ export OMP_NUM_THREADS=1
 RANDOM=${SEED:=$SRANDOM}
 echo "SEED=$SEED"
 mkdir struck calm
-job 560 -n 3 --restart "$2" -- "$python" "$here/random_kills.py" "$1" struck >"$log" 2>&1 &
+# Each recovery starts an interpreter, so the total time would measure the machine. Each, and the end, has a guard.
+"$sennit" run -n 3 --restart "$2" -- "$python" "$here/random_kills.py" "$1" struck >"$log" 2>&1 &
+launcher=$!
+has_ended() { ! kill -0 $launcher 2>/dev/null; }
 
 declare -A killed
 is_ready() {
@@ -27,7 +30,8 @@ for ((round = 1, kills = 0; kills < $2; round++)); do
   ((round % 3 || kills == $2)) || strike $(((victim + 1) % 3)) 2000
 done
 touch struck/stop
-wait $! || fail "the job has failed"
+within 60 has_ended || fail "the job has not ended after its last kill"
+wait $launcher || fail "the job has failed"
 has "$2" 'restarting it'
 has 3 '^rank . ends'
 epochs=$(awk '/^rank 0 ends/ { print $5 }' "$log")
