@@ -525,3 +525,6 @@ Each of its 67 or more recoveries starts an interpreter, which took 4.1 s of pro
 
 The job's total is gone. Each recovery keeps its guard of 60 s, and the end now has one too, where it had what was left of the 560 s. The kills, their timing and the verdicts are the same.
 The last resort of every scenario is 1,200 s, so a hang without a guard still fails, but later.
+
+Another model read this, and found it as strict about hangs, failures and bits, but looser about slowness that adds up. It also found the restarted senders of `everything_at_once.py` as strict, and two gaps in `words_test.cpp`, which are closed:
+`may_lack_disks` alone must not start a lost name afresh, and a refusal must give its text.

@@ -25,6 +25,7 @@ static const sennit::test::Scenarios kWordsTable{
       # Only `a` moves to other disks, and takes the sign of `b` along.
       run 0123 a:restore a:save a:flush; control has 4 'flush gave 2'
       SENNIT_MAY_LACK_DISKS=1 run 23 a:restore a:save a:flush; rm -r m0 m1
+      SENNIT_MAY_LACK_DISKS=1 run 23 a:restore b:restore; has 2 'b:restore failed'
       SENNIT_MAY_START_FRESH=1 run 23 a:restore b:restore c:restore
       has 2 'b:restore failed.*though one was saved there'; has 2 'c:restore gave 0'
       must rm $(grep -oP 'the empty file \K\S+' $log)
@@ -40,6 +41,7 @@ static const sennit::test::Scenarios kWordsTable{
       logged job 40 -n 3 --keep-going -- $python $here/on_disks.py a 000 teams redo
       has 0 'in team 2'; has 1 'though one was saved there'
       logged job 40 -n 2 --keep-going -- $python $here/on_disks.py b 00 teams redo; has 0 ^restored
+      has + 'SENNIT_MAY_START_FRESH=1'
     )sh"},
     // Each disk of the sample has all parts. The others, m2 and m3, are empty.
     {.name = "old_version_needs_most_disks", .script = kWordless + R"sh(
