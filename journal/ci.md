@@ -36,6 +36,9 @@ The first table of costs comes from a run that other work slowed, at a load of a
 I had guessed that sleeping tests were the cost. They are a small part. PyTorch's scenarios have 56% of the processor time, and 212 of them reserve two cores and use less than one on average.
 Starting PyTorch 2.13 takes 2.7 s of processor time, and its first optimizer 2.9 s more, in each process and after each kill. Its modules are all compiled already, so that is not the cause.
 
+My first schedule gave each measured scenario its default room as well, since ctest adds a second `RESOURCE_GROUPS` to the first. Only eight ran at a time on 24 cores. Its test had looked only at `PROCESSORS`.
+A scenario now gets at least half a core. A quarter has not been tried on the whole suite.
+
 Lint takes about 300 s of 32 cores, and the wheel 310 s, mostly in links that use few cores.
 
 ## What remains

@@ -2,6 +2,8 @@
 # and an order. The unit is a quarter of a core. See docs/internals/ci.md.
 set(quarters_of_core 4)
 set(quarters_of_slice 16)
+# Even one that sleeps starts its processes in a burst, and cannot leave its slice.
+set(least_quarters_of_scenario 2)
 
 # A test that takes this long starts before all others, so that no run ends by waiting for it. Otherwise the widest start
 # first, for which the narrow ones would never leave room.
@@ -14,6 +16,8 @@ function(give_room name quarters seconds)
   if(DEFINED "cores_of_${name}")
     if(${cores_of_${name}} GREATER 1)
       math(EXPR quarters "${cores_of_${name}} * ${quarters_of_core}")
+    elseif(quarters LESS least_quarters_of_scenario)
+      set(quarters ${least_quarters_of_scenario})
     endif()
     set(slots RESOURCE_GROUPS slices:${quarters})
   endif()
@@ -24,10 +28,6 @@ function(give_room name quarters seconds)
   math(EXPR cost "${rank} * 1000 + ${seconds}")
   set_tests_properties("${name}" PROPERTIES PROCESSORS ${quarters} COST ${cost} ${slots})
 endfunction()
-
-foreach(name ${scenarios})
-  give_room(${name} ${quarters_of_core} 5)
-endforeach()
 
 if(EXISTS ${costs})
   file(STRINGS ${costs} lines REGEX "^[0-9]")
@@ -45,4 +45,12 @@ foreach(line ${lines})
     set(quarters ${quarters_of_slice})
   endif()
   give_room("${CMAKE_MATCH_5}" ${quarters} ${CMAKE_MATCH_1})
+  set("has_room_${CMAKE_MATCH_5}" ON)
+endforeach()
+
+# ctest would add a second room to the first.
+foreach(name ${scenarios})
+  if(NOT DEFINED "has_room_${name}")
+    give_room(${name} ${quarters_of_core} 0)
+  endif()
 endforeach()

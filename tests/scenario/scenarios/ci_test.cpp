@@ -28,12 +28,13 @@ END
     )sh"},
 
     {.name = "tests_get_room_for_their_load", .script = R"sh(
-      printf '%s\n' '10.0 0.1 sleeps' '10.0 9.8 computes' '10.0 90.0 storms' '10.0 0.1 pins' '70.0 0.1 lasts' '1.0 1.0 gone' >costs
+      printf '%s\n' '10.0 0.1 sleeps' '10.0 9.8 computes' '10.0 90.0 storms' '10.0 0.1 pins' '70.0 0.1 lasts' '1.0 1.0 gone' '9.0 0.1 waits' >costs
       cat >CTestTestfile.cmake <<END
-foreach(name sleeps computes storms pins lasts new)
+foreach(name sleeps computes storms pins lasts new waits)
   add_test(\${name} true)
 endforeach()
-set(scenarios pins new)
+set(scenarios pins new waits)
+set(cores_of_waits 1)
 set(cores_of_pins 2)
 set(cores_of_new 1)
 set(costs $tmp/costs)
@@ -41,7 +42,8 @@ include($project/tests/schedule/schedule.cmake)
 END
       ctest --show-only=json-v1 | "$python" -c 'import json, sys
 tests = {test["name"]: {each["name"]: each["value"] for each in test["properties"]} for test in json.load(sys.stdin)["tests"]}
+assert all(len(tests[name]["RESOURCE_GROUPS"]) == 1 for name in ("pins", "new", "waits"))
 print(*(name + "=" + str(tests[name].get("PROCESSORS", 1)) for name in sorted(tests, key=lambda name: -tests[name]["COST"])))' >"$log"
-      is "$(<"$log")" 'lasts=1 storms=16 pins=8 computes=4 new=4 sleeps=1'
+      is "$(<"$log")" 'lasts=1 storms=16 pins=8 computes=4 new=4 waits=2 sleeps=1'
     )sh"},
 };
