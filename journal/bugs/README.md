@@ -3,6 +3,12 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Seen at 0b719a6d
+
+| bug | state | what happened |
+|---|---|---|
+| [random_kills_restarted_one_more](random_kills_restarted_one_more.md) | open | A hundred kills once caused 101 restarts |
+
 ## Reproduced at 9eaccee6
 
 | bug | state | what happened |

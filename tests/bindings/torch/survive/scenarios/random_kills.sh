@@ -32,6 +32,7 @@ done
 touch struck/stop
 within 60 has_ended || fail "the job has not ended after its last kill"
 wait $launcher || fail "the job has failed"
+grep -B 40 -P '^(?!.*signal 9).*restarting it' "$log"  # Why a rank has ended by itself.
 has "$2" 'restarting it'
 has 3 '^rank . ends'
 epochs=$(awk '/^rank 0 ends/ { print $5 }' "$log")
