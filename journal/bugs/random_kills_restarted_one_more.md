@@ -7,4 +7,8 @@ Only the end of the log was kept, from epoch 65 on, and it shows only kills. The
 
 **What was tried.** An earlier run with that seed had exactly 100 restarts. Seven further jobs on loaded cores, which stopped at the first such end, had none in over 350 kills, of which over 90 were under PyTorch 2.13.
 
+**A likely cause** showed in `survive_misses_plain_attributes`, which failed once because a rank refused the vote at the loop's beginning: "rank 0 has gone on to its next collective".
+That rank had waited for 0.5 s and then looked at its neighbour, which had meanwhile passed the same vote. 9eaccee6 has that race too, but the new vote after the load more often waits so long.
+A rank now refuses only if the vote is still open after one more wait, of at least 1 s. That narrows the race and does not end it: the ranks should publish their count of votes. No test forces it yet.
+
 **Next.** The scenario now prints the lines before any restart that no kill explains.
