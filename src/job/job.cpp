@@ -325,7 +325,7 @@ void Job::State::adopt_address_table() {
     list_rank(member.address, member.control(), member.incarnation);
   if (size > 1) list_guests();
   lay_out_ranks();
-  start_collectives();
+  start_collectives(collectives::Detector::watchdog);
   begin_epoch_of_regions(false);
   world = world_of(address_table.epoch);
   restarts = address_table.epoch;

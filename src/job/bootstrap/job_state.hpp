@@ -93,10 +93,10 @@ struct JobState {
     });
   }
   /// Hands the control endpoint over to the collectives.
-  void start_collectives() {
-    collectives = make_process_bound<collectives::Runtime>(
-        collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
-                                        [this](const Completion& completion) { control->complete(completion); }});
+  void start_collectives(collectives::Detector detector) {
+    collectives = make_process_bound<collectives::Runtime>(collectives::Runtime::Resources{
+        domain, control->endpoint(), control->peers(), control->queue(),
+        [this](const Completion& completion) { control->complete(completion); }, detector});
   }
 
   const OwningProcess owner;

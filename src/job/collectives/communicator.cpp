@@ -117,6 +117,7 @@ void Communicator::settle() {
     }
   }
   watchdog_.stop_watching_if_done();
+  engine_.wants_looks_ = engine_.wants_looks_ || watchdog_.wants_looks();
   if (idle()) engine_.note_idle(context_);
   if (!failure_) return;
   if (oldest_sequence() >= failure_->sequence) return engine_.notices_.refuse_messages(context_);

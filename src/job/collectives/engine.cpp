@@ -170,7 +170,7 @@ void Engine::retry_notices() {
 void Engine::look() {
   wants_looks_ = notices_.look();
   for (auto& [context, group] : groups_) {
-    if (group.idle() && !group.watchdog().awaits_verdict()) continue;
+    if (!group.watchdog().wants_looks()) continue;
     wants_looks_ = true;
     group.watchdog().look();
   }

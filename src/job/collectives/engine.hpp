@@ -23,6 +23,12 @@ struct LooseSends {
   void note_call(Context group) { of_several_groups |= std::exchange(last_group, group).value_or(group) != group; }
 };
 
+/// Who finds a silent member that no transfer of a call is waiting for.
+enum class Detector : std::uint8_t {
+  watchdog,    ///< Each group's own, while its calls wait.
+  membership,  ///< The job's monitors, which watch every rank anyway, and then end the epoch with all its calls.
+};
+
 class Engine {
  public:
   /// How often the driver should call `retry_notices` while `has_undelivered_notices`.
@@ -32,7 +38,8 @@ class Engine {
 
   /// Posts a few receives for notices of failure. When the engine is destroyed, the channel must have ended all
   /// transfers, or never run again.
-  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, channel, posts_) {}
+  explicit Engine(Channel& channel, Detector detector = Detector::watchdog)
+      : detector_(detector), posts_(channel), notices_(*this, channel, posts_) {}
 
   /// Makes this rank's state for a group, without sending anything. Every member gives the same context and layout, and
   /// its own rank. Throws `Error` if the context is in use.
@@ -84,7 +91,7 @@ class Engine {
   std::size_t notice_backlog() const { return notices_.backlog(); }
   void retry_notices();
 
-  /// Whether a call or a notice may be under way. Only `look` makes it false.
+  /// Whether a call or a notice may need looking after. Only `look` makes it false.
   bool wants_looks() const { return wants_looks_; }
   /// Acts on calls and notices that are taking long. This is how the engine tells the time.
   void look();
@@ -109,6 +116,7 @@ class Engine {
 
   bool is_alarm(Context group) const { return std::ranges::count(alarm_groups_, group) != 0; }
 
+  const Detector detector_;
   std::vector<Context> alarm_groups_;
   std::function<void()> alarm_;
   std::optional<Address> member_that_gave_up_;

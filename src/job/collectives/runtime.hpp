@@ -35,6 +35,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     CompletionQueue& queue;
     /// Takes the completions of what others posted on the endpoint, with tags that are not `is_collective`.
     std::function<void(const Completion&)> other_completions;
+    Detector detector = Detector::watchdog;
   };
 
   explicit Runtime(Resources resources);
@@ -144,7 +145,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::array<Completion, 32> completions_;
 
   /// It posts receives into itself as it is made, so no member that can throw comes after it.
-  Engine engine_{channel_};
+  Engine engine_{channel_, resources_.detector};
   std::jthread background_;
   std::optional<AtExit> at_exit_;
 };

@@ -3,12 +3,11 @@
 #include <set>
 
 #include "job/collectives/engine.hpp"
+#include "job/collectives/watched_members.hpp"
 
 namespace sennit::collectives {
 namespace {
 
-// How many members a waiting call watches, and so by how many each is watched. Each costs a session and its keepalives.
-constexpr std::uint32_t kMostWatched = 8;
 // Times, in looks. A watch begins at the second look, so the default peer timeout of 8.5 s ends after 8.9 s at most.
 // The next look asks, and `kLooksToAnswer` more bring that to 9.7 s.
 constexpr unsigned kLooksBeforeWatching = 2, kLooksToAnswer = 3;
@@ -22,7 +21,13 @@ void Watchdog::accuse(const Failure& failure) {
   if (group_.failure()) return group_.fail(failure);
   if (accusation_ && accusation_->failure.sequence <= failure.sequence) return;
   accusation_ = {failure};
+  engine_.wants_looks_ = true;
   notices_.accuse(group_, failure);
+}
+
+void Watchdog::note_given_up(const Failure& failure) {
+  given_up_ = {failure};
+  engine_.wants_looks_ = true;
 }
 
 // One departure is enough: if the call waits for a late member, none of those that have left has finished it.
@@ -48,13 +53,19 @@ void Watchdog::report_departure() {
   for (const Rank member : members) notices_.report_departure(group_, failure, member);
 }
 
+bool Watchdog::wants_looks() const {
+  if (accusation_) return true;
+  if (group_.idle()) return false;
+  return engine_.detector_ == Detector::watchdog || given_up_ || group_.failure() || group_.calls().front()->agreed();
+}
+
 void Watchdog::look() {
   ++looks_;
   decide_accusation();
   recheck_given_up();
   take_buffers_back();
   if (group_.failure() && ++looks_since_failure_ % kLooksInSecond == 0) remind_receivers();
-  watch_more_members();
+  if (engine_.detector_ == Detector::watchdog) watch_more_members();
   if (looks_ % kLooksInSecond == 0) ask_senders();
 }
 
@@ -132,13 +143,6 @@ Rank Watchdog::member_ahead(std::uint32_t distance) const {
   return tree.rank_at((tree.position_of(group_.rank()) + distance) % tree.size());
 }
 
-std::vector<Rank> Watchdog::usual_members() const {
-  const std::uint32_t others = group_.layout().size() - 1, count = std::min(others, kMostWatched);
-  std::vector<Rank> members(count);
-  for (std::uint32_t i = 0; i < count; ++i) members[i] = member_ahead(1 + i * others / count);
-  return members;
-}
-
 void Watchdog::watch(Rank member) {
   group_.posts().post({.kind = Transfer::Kind::receive,
                        .peer = &group_.layout().address_of(member),
@@ -152,12 +156,13 @@ void Watchdog::watch(Rank member) {
 // Those that wait are mostly many, and tell few. Late members tell more, so that the news gets round any that is
 // paused.
 void Watchdog::watch_for(Sequence sequence) {
+  const auto usual_members = [this] { return watched_members(group_.layout().by_machine(), group_.rank()); };
   if (!std::exchange(watching_, true)) {
     without_group_.clear();
     stands_in_for_ = 0;
     for (const Rank member : usual_members()) watch(member);
   }
-  if (awaited_ >= sequence || group_.layout().size() - 1 <= kMostWatched) return;
+  if (awaited_ >= sequence || group_.layout().size() - 1 <= kWatchers) return;
   awaited_ = sequence;
   const std::vector<Rank> ahead = is_late() ? usual_members() : std::vector{member_ahead(1)};
   std::set<Rank> told(ahead.begin(), ahead.end());

@@ -14,6 +14,9 @@
 //   Nor is any other, if it still holds a buffer of a call that such a silence has failed.
 // - A failed call whose sends do not end reminds their receivers, who refuse messages only while they remember why.
 //
+// Where the job's membership watches every rank, a call that waits for others to begin needs none of the first three,
+// and gets no look.
+//
 // It also holds back the blame for a member that has closed or exited, which may have left because the group had
 // failed. Only its neighbours in the tree are sure to have heard why, so the accusation goes to them for a verdict.
 #pragma once
@@ -40,7 +43,7 @@ class Watchdog final : public Listener {
   /// This may destroy calls.
   void accuse(const Failure& failure);
   /// Call when a member has been given up by a call that succeeds all the same. `failure` names the next call.
-  void note_given_up(const Failure& failure) { given_up_ = {failure}; }
+  void note_given_up(const Failure& failure);
   /// Call when a member has left, perhaps having finished the call. This may destroy calls.
   void note_departure(const Failure& failure);
   /// Call when it turns out that such a member cannot have finished the call. This may destroy calls.
@@ -49,9 +52,9 @@ class Watchdog final : public Listener {
   void note_awaited(Sequence sequence);
   /// Call when a member cannot watch others, because it does not have the group.
   void stand_in_for(Rank member);
-  /// Call every `Engine::kLookPeriod` while the group has calls, or `awaits_verdict`.
+  /// Call every `Engine::kLookPeriod` while `wants_looks`.
   void look();
-  bool awaits_verdict() const { return accusation_.has_value(); }
+  bool wants_looks() const;
   /// Call when calls may have ended.
   void stop_watching_if_done();
 
@@ -78,8 +81,6 @@ class Watchdog final : public Listener {
   bool is_late() const;
   /// The member that lies so many positions after this one, round the end.
   Rank member_ahead(std::uint32_t distance) const;
-  /// The members that this one watches at first. They are spread over the group, and begin with the next.
-  std::vector<Rank> usual_members() const;
   void watch(Rank member);
   void watch_for(Sequence sequence);
   void watch_more_members();

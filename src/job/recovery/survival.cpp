@@ -432,7 +432,7 @@ void Survival::open_world() {
   }
   for (const membership::Member& member : view_->members) monitors.push_back(member.monitor);
   monitor_.set_relays(std::move(monitors));
-  job_.start_collectives();
+  job_.start_collectives(collectives::Detector::membership);
   layout_ = std::make_shared<const collectives::Layout>(std::move(controls), &job_.tables);
   job_.world = job_.collectives->make_group(collectives::derive_context({}, epoch_, team()), layout_, job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.

@@ -20,7 +20,7 @@ struct Participant {
 
   void step(const std::vector<CollectivePlan>& plans, const std::shared_ptr<const collectives::Layout>& layout,
             Node rank) {
-    if (!engine) engine.emplace(channel);
+    if (!engine) engine.emplace(channel, detector);
     if (world == nullptr && !lacks_group) world = &engine->add_group({}, layout, rank);
     if (member.now() >= next_retry) {
       next_retry = member.now() + collectives::Engine::kNoticeRetryPeriod;
@@ -47,6 +47,7 @@ struct Participant {
   std::optional<collectives::Engine> engine;
   collectives::Communicator* world = nullptr;
   std::shared_ptr<collectives::Call> call;
+  collectives::Detector detector = collectives::Detector::watchdog;
   std::size_t calls = 0;
   Time next_retry{}, next_look{};
   bool finished = false, failed = false, wrong = false;
@@ -298,8 +299,9 @@ TEST(CollectivesUnderFaults, DISABLED_ARankThatMissedManyFailuresKeepsItsSoundGr
 }
 
 /// The last rank never calls, and is silent. The others are stopped 8 s later, and the late ones never call either.
-void expect_one_deadline(Node ranks, const CollectivePlan& plan, std::set<Node> stopped, const std::set<Node>& late) {
-  Cluster cluster({.topology = {.nodes_per_host = 1}}, ranks);
+void expect_one_deadline(Node ranks, const CollectivePlan& plan, std::set<Node> stopped, const std::set<Node>& late,
+                         Node per_machine = 1) {
+  Cluster cluster({.topology = {.nodes_per_host = per_machine}}, ranks);
   SimulatedJob job(cluster, {plan});
   const Time start = cluster.now();
   for (Node rank = 0; rank < ranks; ++rank) job.start(rank, start + (late.contains(rank) ? 100s : 0s));
@@ -327,6 +329,32 @@ TEST(CollectivesUnderFaults, OneDeadlineCoversACallThoughHalfOfItsRanksStop) {
     while (stopped.size() < 12) stopped.insert(static_cast<Node>(random.below(23)));
     expect_one_deadline(24, {}, stopped, {});
   }
+}
+
+TEST(CollectivesUnderFaults, OneDeadlineCoversACallOnLargeMachinesThoughHalfOfItsRanksStop) {
+  Random random(2);
+  for (int trial = 0; trial < 10; ++trial) {
+    std::set<Node> stopped;
+    while (stopped.size() < 18) stopped.insert(static_cast<Node>(random.below(35)));
+    expect_one_deadline(36, {}, stopped, {}, 12);
+  }
+}
+
+TEST(CollectivesUnderFaults, ACallThatWaitsUnderMembershipOpensNoSessionAndWantsNoLook) {
+  constexpr Node kRanks = 40, kLate = 17;
+  const auto sessions_with = [&](Duration delay) {
+    Cluster cluster({.topology = {.nodes_per_host = 2}}, kRanks);
+    SimulatedJob job(cluster, {CollectivePlan{}});
+    for (Node rank = 0; rank < kRanks; ++rank) {
+      job[rank].detector = collectives::Detector::membership;
+      job.start(rank, cluster.now() + (rank == kLate ? delay : 0s));
+    }
+    cluster.run_for(2s);
+    for (Node rank = 0; rank < kRanks; ++rank) EXPECT_TRUE(rank == kLate || !job[rank].engine->wants_looks()) << rank;
+    EXPECT_TRUE(job.finishes_within(5s) && !job.any(&Participant::failed));
+    return cluster.total(&Statistics::sessions_opened);
+  };
+  EXPECT_EQ(sessions_with(3s), sessions_with(0s));
 }
 
 TEST(CollectivesUnderFaults, ASecondSilentRankDoesNotKeepTheBuffersOfAFailedCall) {

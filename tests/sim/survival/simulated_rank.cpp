@@ -162,7 +162,7 @@ void SimulatedRank::begin_collectives(const membership::View& whole) {
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.collectives());
   const auto rank = static_cast<collectives::Rank>(whole.rank_of(slot, slot).value());
-  collectives::Engine& engine = epoch_->engine.emplace(epoch_->station->channel);
+  collectives::Engine& engine = epoch_->engine.emplace(epoch_->station->channel, collectives::Detector::membership);
   collectives::Communicator& group =
       engine.add_group({}, std::make_shared<const collectives::Layout>(std::move(addresses)), rank);
   application_->begin_epoch(view, rank, [this, &engine, &group](const Collective& collective) {
