@@ -21,6 +21,12 @@ TEST(Examples, TheCInterfaceExplainsAFailure) {
   EXPECT_THAT(result.output, testing::HasSubstr("SENNIT_PROVIDERS"));
 }
 
+TEST(Examples, TheFarmsWarningsNameTheTeamThatTheyMean) {
+  const ShellResult result = shell("sennit run -n 4 -- farm 4 2 0");
+  EXPECT_THAT(result.output, testing::HasSubstr("team 1 has 1 machine"));
+  EXPECT_THAT(result.output, testing::Not(testing::HasSubstr("the job has 1 machine")));
+}
+
 struct Migration {
   std::vector<double> image = std::vector<double>(kColumns * kRows);
   std::string report;

@@ -40,6 +40,19 @@ using Command = Subcommand<struct Sennit>;
 /// The command line as it was given. `main` sets it before parsing.
 inline std::span<char* const> given_words;
 
+/// Lets a subcommand end with a program and its arguments.
+inline CLI::Option* add_command_to_run(CLI::App& app) {
+  app.positionals_at_end();  // The program's options are not ours, even without the `--`.
+  return app.add_option_function<std::vector<std::string>>(
+      "command", [](const auto&) {}, "The program and its arguments, after --");
+}
+
+/// Those words as they were given. CLI11 would take one such as `[1,2]` for a list.
+inline std::vector<std::string> command_to_run(const CLI::App& app, const CLI::Option* command) {
+  const auto words = given_words.last(std::ranges::count(app.parse_order(), command));
+  return {words.begin(), words.end()};
+}
+
 /// A command sets this if it has caught the terminal's Ctrl-C in order to clean up. If it then fails, `main` dies of
 /// that signal, since a shell would otherwise go on with its script.
 inline volatile std::sig_atomic_t caught_ctrl_c = 0;

@@ -38,8 +38,11 @@ Launch place_from(const Environment& environment, const char* rank_name, const c
   return launch;
 }
 
+// A job that is requeued keeps its number, and its earlier ranks may live on where Slurm cannot reach them.
 std::string slurm_step_name(const Environment& environment) {
-  return fmt::format("slurm-{}.{}", environment("SLURM_JOB_ID"), environment("SLURM_STEP_ID"));
+  const std::string requeues = environment("SLURM_RESTART_COUNT");
+  return fmt::format("slurm-{}.{}{}{}", environment("SLURM_JOB_ID"), environment("SLURM_STEP_ID"),
+                     requeues.empty() ? "" : "-", requeues);
 }
 
 /// The name that a launcher has given to a job under torchrun's variables, if it has given one that is unique.
@@ -67,7 +70,9 @@ Launch from_torch(const Environment& environment) {
   return launch;
 }
 
-Launch from_slurm(const Environment& environment) {
+}  // namespace
+
+Launch read_slurm_step(const Environment& environment) {
   Launch launch = place_from(environment, "SLURM_PROCID", "SLURM_STEP_NUM_TASKS");
   const std::uint64_t step = std::uint64_t{number_in(environment, "SLURM_JOB_ID")} * kSlurmStepsPerJob +
                              number_in(environment, "SLURM_STEP_ID");
@@ -78,8 +83,6 @@ Launch from_slurm(const Environment& environment) {
   launch.is_slurm_step = true;
   return launch;
 }
-
-}  // namespace
 
 std::string trimmed_name(std::string_view typed) {
   constexpr std::string_view kAround = " \t\r\n\"'";
@@ -107,7 +110,7 @@ Launch read_launch(const Environment& environment) {
     launch = from_torch(environment);
   } else {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
-    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
+    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = read_slurm_step(environment);
     launch.pmix = has("PMIX_NAMESPACE");
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
     for (const char* own_name : {"PMIX_HOSTNAME", "MPIR_CVAR_CH3_INTERFACE_HOSTNAME"}) {

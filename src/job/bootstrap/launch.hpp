@@ -69,6 +69,8 @@ using Environment = std::function<std::string(const char* name)>;
 /// Reads the rank, size and root from a launcher's variables, or gives a job of one if there are none. Throws `Error`
 /// if they contradict each other.
 Launch read_launch(const Environment& environment);
+/// What Slurm's variables alone say of a task of a step. Throws `Error` if they are missing.
+Launch read_slurm_step(const Environment& environment);
 /// Throws `Error` if a launcher that `read_launch` cannot follow has started this process as one of several.
 void refuse_unknown_launcher(const Environment& environment);
 std::string process_environment(const char* name);

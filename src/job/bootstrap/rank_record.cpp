@@ -14,8 +14,8 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr int kFirstFreeDescriptor = 3;             // The launcher may have been started without a standard error.
-constexpr std::uint8_t kEnded = 1, kSuspended = 2;  // For `Page::end`, which is 0 until then.
+constexpr int kFirstFreeDescriptor = 3;  // The launcher may have been started without a standard error.
+constexpr std::uint8_t kEnded = 1, kSuspended = 2, kFinished = 3;  // For `Page::end`, which is 0 until then.
 
 // A launcher and its ranks may be of different builds, so no field may move. New ones come off the end of `referral`.
 struct Page {
@@ -24,7 +24,8 @@ struct Page {
   Address root;
   Ip own_ip{};
   std::uint16_t size = 0;
-  std::array<std::byte, 4038> referral{};
+  std::array<std::byte, 4034> referral{};
+  std::array<std::byte, sizeof(std::uint32_t)> needed_ranks{};
   std::uint8_t was_told = 0, pulse = 0, standing = 0, is_leaving = 0, end = 0;
   std::uint8_t was_admitted = 0;
 };
@@ -120,6 +121,8 @@ bool RankRecord::was_admitted() const { return read_byte(offsetof(Page, was_admi
 void RankRecord::note_end(bool is_suspended) { write_byte(offsetof(Page, end), is_suspended ? kSuspended : kEnded); }
 bool RankRecord::has_ended() const { return read_byte(offsetof(Page, end)) != 0; }
 bool RankRecord::is_suspended() const { return read_byte(offsetof(Page, end)) == kSuspended; }
+void RankRecord::note_finish() { write_byte(offsetof(Page, end), kFinished); }
+bool RankRecord::has_finished() const { return read_byte(offsetof(Page, end)) == kFinished; }
 void RankRecord::note_leaving() { write_byte(offsetof(Page, is_leaving), 1); }
 bool RankRecord::is_leaving() const { return read_byte(offsetof(Page, is_leaving)) != 0; }
 void RankRecord::note_told(bool was_told) { write_byte(offsetof(Page, was_told), was_told); }
@@ -130,7 +133,17 @@ RankRecord::Standing RankRecord::standing() const { return Standing{read_byte(of
 void RankRecord::note_pulse(std::uint8_t pulse) { write_byte(offsetof(Page, pulse), pulse); }
 std::uint8_t RankRecord::pulse() const { return read_byte(offsetof(Page, pulse)); }
 
+void RankRecord::note_needed_ranks(std::uint32_t count) {
+  if (!file_ || pwrite(file_.get(), &count, sizeof count, offset_ + off_t{offsetof(Page, needed_ranks)}) < 0) return;
+}
+
+std::uint32_t RankRecord::needed_ranks() const {
+  std::uint32_t count = 0;
+  return pread(file_.get(), &count, sizeof count, offset_ + off_t{offsetof(Page, needed_ranks)}) > 0 ? count : 0;
+}
+
 void RankRecord::forget_process() {
+  note_needed_ranks(0);
   note_pulse(0);
   note_told(false);
   write_byte(offsetof(Page, is_leaving), 0);

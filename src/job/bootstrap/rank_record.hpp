@@ -45,6 +45,13 @@ class RankRecord {
   void note_end(bool is_suspended = false);
   bool has_ended() const;
   bool is_suspended() const;
+  /// Notes that the job is over with all its work done.
+  void note_finish();
+  bool has_finished() const;
+  /// Notes how many ranks the job cannot do without: all that it has, while a member waits without end for replacements
+  /// and once it has finished. At other times, and for a spare, that is 0.
+  void note_needed_ranks(std::uint32_t count);
+  std::uint32_t needed_ranks() const;
   /// Notes that the rank is leaving its job without having heard of a failure, so that others may fail because of it.
   void note_leaving();
   bool is_leaving() const;

@@ -429,11 +429,13 @@ struct Checkpoint::State {
   void warn_if_exposed() const {
     const Protection protection = epoch->seat.placement.protection();
     if (protection.machines == copies || job.rank() != 0) return;
+    const bool has_teams = store.ledger().team.count != 0;
     Log(job.settings())
         .write(LogLevel::warn,
-               "the job has {} machine{}, so its checkpoint survives the loss of {} of its {} processes but of {}; {} "
+               "{} has {} machine{}, so its checkpoint survives the loss of {} of its {} processes but of {}; {} "
                "would need {} machines",
-               protection.machines + 1, protection.machines == 0 ? "" : "s", protection.ranks, job.size(),
+               has_teams ? fmt::format("team {}", job.team()) : "the job", protection.machines + 1,
+               protection.machines == 0 ? "" : "s", protection.ranks, job.size(),
                protection.machines == 0 ? "no machine" : fmt::format("only {} of the machines", protection.machines),
                fmt::format("`copies` = {}", copies), copies + 1);
   }

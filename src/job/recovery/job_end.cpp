@@ -6,7 +6,7 @@ namespace sennit::recovery {
 
 std::optional<Error> note_job_end(bootstrap::RankRecord& record, membership::Ending ending) {
   using enum membership::Ending;
-  record.note_end(ending == suspended);
+  ending == finished ? record.note_finish() : record.note_end(ending == suspended);
   if (ending == suspended) run_again_after_exit();
   if (ending == finished || ending == suspended) return std::nullopt;
   deny_success_at_exit();

@@ -407,6 +407,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
     };
   });
   borrower_.enter_epoch();
+  job_.record.note_needed_ranks(0);
   disk_.stay();
   // Nothing below may throw, since a repeated call reports who has been lost since `view_`.
   view_ = std::move(view);
@@ -594,7 +595,9 @@ void Survival::conclude_leaving() {
 
 std::optional<Error> Survival::note_end() {
   if (!has_left_) disk_.check_at_end();
-  return note_job_end(job_.record, monitor_.ask(&Membership::view)->ending);
+  const std::shared_ptr<const View> view = monitor_.ask(&Membership::view);
+  job_.record.note_needed_ranks(has_left_ ? 0 : static_cast<std::uint32_t>(view->members.size()));
+  return note_job_end(job_.record, view->ending);
 }
 
 // One line for the job, and at `info` one for each rank.
@@ -673,6 +676,8 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
   Time shrinks_at = options.wait_for_replacements > Duration::zero()
                         ? deadline_after(*called_, options.wait_for_replacements)
                         : kNever;
+  const bool needs_all = options.wait_for_replacements == kForever && deadline == kNever && !is_leaving_;
+  job_.record.note_needed_ranks(needs_all ? job_.size : 0);
   // Notice comes by a signal, which wakes nobody.
   while (!wait(over, std::min({deadline, shrinks_at, now() + kOnWaitPeriod}), {})) {
     const bool is_hurried = follow_notice();

@@ -3,17 +3,14 @@
 // Flags can be overruled, by a site's configuration or by a script around the ranks, and MPI then takes another
 // transport without a word. So the ranks must also prove that they use Sennit: the plug-in writes a line to standard
 // error when it opens an endpoint for messages, mpirun forwards it, and this command looks for it and removes it.
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <csignal>
 #include <filesystem>
 
-#include "base/file_descriptor.hpp"
+#include "child.hpp"
 #include "command.hpp"
 #include "mpirun/command_line.hpp"
 #include "mpirun/relay.hpp"
@@ -25,6 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::chrono::seconds kTimeToKillRanks(3);  // Open MPI sends three signals, a second apart.
+
 /// Where the plug-in is: in `FI_PROVIDER_PATH`, or beside this program, as installed or as built.
 std::string provider_path() {
   if (const char* given = std::getenv("FI_PROVIDER_PATH"); given != nullptr && *given != 0) return given;
@@ -34,21 +33,6 @@ std::string provider_path() {
   }
   throw Error(Errc::bad_setting,
               "cannot find libsennit-fi.so: build and install it, or set FI_PROVIDER_PATH to its folder");
-}
-
-pid_t start(std::vector<std::string> words, const FileDescriptor& errors) {
-  std::vector<char*> argv;
-  argv.reserve(words.size() + 1);
-  for (std::string& word : words) argv.push_back(word.data());
-  argv.push_back(nullptr);
-  const pid_t child = fork();
-  if (child < 0) throw_system_error("start mpirun");
-  if (child > 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGTERM);
-  dup2(errors.get(), STDERR_FILENO);
-  execvp(argv[0], argv.data());
-  std::perror("sennit: cannot run mpirun; put that of Open MPI or MPICH on the PATH");
-  _exit(127);
 }
 
 /// From now on, signals that processes send us go to the child. It gets the terminal's by itself.
@@ -62,17 +46,6 @@ void forward_signals(pid_t child) {
     if (origin->si_code == SI_KERNEL && number == SIGINT) caught_ctrl_c = 1;
   };
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) sigaction(number, &action, nullptr);
-}
-
-/// MPICH's mpirun lets the other ranks run on when one exits. Open MPI's waits for a lost machine, after SIGTERM too.
-void stop(pid_t child) {
-  constexpr auto kTimeToKillRanks = std::chrono::seconds(3);  // Open MPI sends three signals, a second apart.
-  kill(child, SIGTERM);
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToKillRanks;
-  for (siginfo_t end{}; std::chrono::steady_clock::now() < deadline; usleep(10'000)) {
-    if (waitid(P_PID, child, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid != 0) return;
-  }
-  kill(child, SIGKILL);
 }
 
 int run(std::vector<std::string> arguments) {
@@ -93,23 +66,19 @@ int run(std::vector<std::string> arguments) {
   KeySender keys(settings);
   CommandLine command = command_line(arguments, settings);
   Roster roster(command.ends_at_crash, settings.peer_timeout);
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
-  const FileDescriptor errors(ends[0]);
-  const pid_t child = start(std::move(command.words), FileDescriptor(ends[1]));
-  forward_signals(child);
+  Pipe errors = Pipe::open();
+  Child child(std::move(command.words), {.errors = errors.writing.get()}, "put that of Open MPI or MPICH on the PATH");
+  errors.writing = {};
+  forward_signals(child.id());
   bool has_ended = false;
   try {
-    has_ended = relay(errors, roster, keys);
+    has_ended = relay(errors.reading, roster, keys);
   } catch (const Error&) {
-    stop(child);
+    child.stop(kTimeToKillRanks);
     throw;
   }
-  if (!has_ended) stop(child);
-
-  int ending = 0;
-  if (waitpid(child, &ending, 0) < 0) throw_system_error("wait for mpirun");
-  const int status = WIFEXITED(ending) ? WEXITSTATUS(ending) : 128 + WTERMSIG(ending);
+  // MPICH's mpirun lets the other ranks run on when one exits. Open MPI's waits for a lost machine, after SIGTERM too.
+  const int status = has_ended ? child.wait().value_or(1) : child.stop(kTimeToKillRanks);
   if (roster.uses_sennit()) {
     const int launchers = has_ended ? status : 0, jobs = roster.status(launchers);
     if (launchers == 0 && jobs != 0)

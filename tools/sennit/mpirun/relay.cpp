@@ -5,8 +5,8 @@
 
 #include <array>
 #include <chrono>
-#include <cstdio>
-#include <string>
+
+#include "announcement_filter.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -19,44 +19,6 @@ constexpr std::chrono::seconds kTimeToEnd(2);
 /// Open MPI then kills ranks that have finalized too, which their witnesses cannot tell from an `_exit`.
 constexpr char kLostDaemon[] = "PRTE has lost communication with a remote daemon.\n";
 
-class AnnouncementFilter {
- public:
-  AnnouncementFilter(Roster& roster, KeySender& keys) : roster_(roster), keys_(keys) {}
-
-  void add(std::string_view text) {
-    pending_ += text;
-    for (std::size_t end = 0; (end = pending_.find('\n')) != std::string::npos;) pass(end + 1);
-  }
-  void flush() { pass(pending_.size()); }
-
- private:
-  void pass(std::size_t size) {
-    std::string_view line(pending_.data(), size);
-    if (line.ends_with(kLostDaemon)) roster_.note_lost_daemon();
-    if (const std::size_t at = line.find(kAnnouncement); at != std::string_view::npos) {
-      take(line.substr(line.rfind(kAnnouncement) + std::string_view(kAnnouncement).size()));
-      // What stands before it is the label of --tag-output or -prepend-rank, or else another rank's unfinished line.
-      line = line.substr(0, at);
-      if (line.ends_with("<stderr>:") || line.ends_with("<stderr>: ") ||
-          (line.starts_with('[') && line.find("] ") + 2 == at))
-        line = "";
-    }
-    std::fwrite(line.data(), 1, line.size(), stderr);
-    pending_.erase(0, size);
-  }
-
-  void take(std::string_view news) {
-    const std::size_t end = news.rfind(" .");
-    if (end == std::string_view::npos) return;
-    roster_.take(news.substr(0, end));
-    keys_.take(news.substr(0, end));
-  }
-
-  std::string pending_;
-  Roster& roster_;
-  KeySender& keys_;
-};
-
 /// If it is not, mpirun may be holding output for a slow reader.
 bool is_output_drained() {
   pollfd output{STDOUT_FILENO, POLLOUT, 0};
@@ -67,7 +29,15 @@ bool is_output_drained() {
 
 bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys) {
   using Clock = std::chrono::steady_clock;
-  AnnouncementFilter filter(roster, keys);
+  AnnouncementFilter filter(
+      kAnnouncement,
+      [&](std::string_view news) {
+        roster.take(news);
+        keys.take(news);
+      },
+      [&](std::string_view line) {
+        if (line.ends_with(kLostDaemon)) roster.note_lost_daemon();
+      });
   Clock::duration since_look{}, since_over{};  // Both count only the time spent waiting for mpirun.
   for (std::array<char, 4096> chunk{}; since_over < kTimeToEnd;) {
     keys.send_ready();

@@ -1,4 +1,6 @@
 // `sennit run`: starts this machine's ranks of a job, and on the first machine hosts the bootstrap server.
+#include "run/run.hpp"
+
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sched.h>
@@ -12,12 +14,10 @@
 #include "job/bootstrap/bootstrap_server.hpp"
 #include "job/bootstrap/departure.hpp"
 #include "job/bootstrap/hosts.hpp"
-#include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/rank_record.hpp"
 #include "job/recovery/notice.hpp"
 #include "job/recovery/view_records.hpp"
 #include "providers/tcp/tcp_provider.hpp"
-#include "run/supervisor.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -25,31 +25,6 @@ namespace {
 constexpr Duration kLookupTimeout = std::chrono::seconds(30);
 // The other machines may be cut off or paused for 5 s, and then still need proof that our ranks have exited.
 constexpr Duration kLingerAfterFailure = std::chrono::seconds(6);
-
-struct RunOptions {
-  int ranks = 1;
-  int nodes = 1;
-  int node_rank = 0;
-  int first_size = 0;
-  bool begins = false;
-  std::string notice = bootstrap::process_environment(bootstrap::kNoticeVariable);
-  std::string root;
-  std::string join;
-  /// It keeps each rank on one CPU, for steadier timings; its gain was not measured, and it has no journal entry. It is
-  /// off because the library's threads then share that CPU with the program. Turn it on for a benchmark with a CPU for
-  /// each rank.
-  bool pin = false;
-  std::vector<std::string> providers;
-  FailurePolicy policy;
-  std::vector<std::string> command;
-  std::string name = bootstrap::process_environment(bootstrap::kNameVariable);
-
-  /// Blocks that differ by at most one rank, the larger ones first.
-  int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
-  const std::string& given_root() const { return join.empty() ? root : join; }
-  bool has_other_machines() const { return nodes > 1 || !join.empty(); }
-  bootstrap::JobName job_name() const { return bootstrap::hash_of_name(name); }
-};
 
 void check(const RunOptions& options) {
   if (options.node_rank >= options.nodes) throw CLI::ValidationError("--node-rank must be less than --nodes");
@@ -202,7 +177,9 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
   }
 }
 
-int run(RunOptions options) {
+}  // namespace
+
+int run_ranks(RunOptions options, const FileDescriptor& records) {
   check(options);
   options.name = name_of_job(options);
   if (!bootstrap::trimmed_name(options.notice).empty())
@@ -220,7 +197,6 @@ int run(RunOptions options) {
   fabric::Witness witness(endpoints, key, settings.port_range);
   const recovery::ViewRecords views(key, options.name);
   views.publish_ended();
-  const FileDescriptor records = bootstrap::RankRecord::make_file();
   const std::string root = server ? server->address().to_string() : options.given_root();
   start_ranks(options, root, settings, fabric::Witness::name_for(endpoints), records, supervisor);
   std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
@@ -237,6 +213,8 @@ int run(RunOptions options) {
   supervisor.await_descendants();
   return status;
 }
+
+namespace {
 
 const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& app) {
   const auto options = std::make_shared<RunOptions>();
@@ -270,14 +248,11 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("--grace", options->policy.grace_seconds, "Seconds from a rank's failure until the others are ended")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1e6));
-  app.positionals_at_end();  // The program's options are not ours, even without the `--`.
-  const CLI::Option* const command =
-      app.add_option("command", options->command, "The program and its arguments, after --")->required();
+  const CLI::Option* const command = add_command_to_run(app)->required();
   app.callback([options, command, &app] {
-    // CLI11 takes a word such as `[1,2]` for a list, and has handed over its elements.
-    const auto words = given_words.last(std::ranges::count(app.parse_order(), command));
-    options->command.assign(words.begin(), words.end());
-    if (const int status = run(*options); status != 0) throw CLI::RuntimeError(status);
+    options->command = command_to_run(app, command);
+    if (const int status = run_ranks(*options, bootstrap::RankRecord::make_file()); status != 0)
+      throw CLI::RuntimeError(status);
   });
 });
 

@@ -238,8 +238,9 @@ void Supervisor::stop(int signal) {
 
 std::optional<siginfo_t> Supervisor::next_signal() const {
   while (now() < deadline_) {
-    const timespec timeout =
-        to_timespec(std::clamp<Duration>(deadline_ - now(), Duration::zero(), std::chrono::hours(1)));
+    if (policy_.each_second) policy_.each_second();
+    const Duration longest = policy_.each_second ? std::chrono::seconds(1) : std::chrono::hours(1);
+    const timespec timeout = to_timespec(std::clamp<Duration>(deadline_ - now(), Duration::zero(), longest));
     siginfo_t signal{};
     if (sigtimedwait(&signals_, &signal, &timeout) < 0) continue;
     // A script's background commands are told to ignore its terminal's keys. A `kill` is still meant for us.

@@ -25,6 +25,8 @@ struct FailurePolicy {
   /// The signal that tells the ranks to leave their job, or 0 if none does. It ends nothing.
   int notice_signal = 0;
   bool has_other_machines = false;
+  /// If there is one, it is called about so often while ranks run.
+  std::function<void()> each_second{};
 };
 
 /// Watches this machine's ranks until all have ended, and passes signals on to them.
