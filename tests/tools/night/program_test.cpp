@@ -50,6 +50,42 @@ TEST(Program, OneFlippedBitFailsTheRun) {
   EXPECT_EQ(report_of(result)["wrong"], 1);
 }
 
+TEST(Program, TheTimelineCountsEveryRequestAndChangesNone) {
+  for (const char* pattern : {"night", "all-to-all", "chain", "phases"}) {
+    const std::string night =
+        fmt::format("sennit run -n 4 -- sennit night --json --steps 20 --step-bytes 100KB --pattern {}", pattern);
+    const nlohmann::json plain = clean_report_of(night), timed = clean_report_of(night + " --timeline");
+    int started = 0, listed = 0;
+    for (const char* count : {"bytes", "messages", "reads", "writes", "atomics"}) EXPECT_EQ(timed[count], plain[count]);
+    for (const char* count : {"messages", "reads", "writes", "atomics"}) started += plain[count].get<int>();
+    for (const auto& request : timed["timeline"]["requests"]) listed += request.value("count", 0);
+    EXPECT_EQ(listed, started) << pattern;
+    EXPECT_EQ(timed["timeline"]["stages"].size(), 23);
+    EXPECT_FALSE(plain.contains("timeline"));
+  }
+}
+
+// Its clock is an hour ahead, and it sleeps for 0.1 to 1 s in each step. The others need its halos.
+TEST(Program, TheTimelineComparesClocksAndSeesASleepingMachine) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  if (shell("unshare --time --monotonic 1 true").status != 0) GTEST_SKIP() << "needs time namespaces";
+  const test::Netlab lab(3, "clean");
+  const nlohmann::json timeline = clean_report_of(lab.preamble() + R"(
+    export SENNIT_KEY=the-key-of-the-night-test
+    run() {
+      $lab on $1 unshare --time --monotonic $2 sennit run --name night -n 6 --nodes 3 --node-rank $1 --root h0:7000 \
+        -- sennit night --json --timeline --steps 4 --step-bytes 100KB --sleep-ms $3
+    }
+    run 1 0 0 & run 2 3600 1000 & run 0 0 0 && wait)")["timeline"];
+  EXPECT_EQ(timeline["machines"], 3);
+  const nlohmann::json& step = timeline["phases"][3];
+  EXPECT_EQ(step["phase"], "ordinary step");
+  EXPECT_GE(step["last_s"], 0.1);
+  EXPECT_LT(step["over_s"], 600);
+  const nlohmann::json& ranks = step["up_to_p90"]["ranks"];
+  EXPECT_GT(ranks["asleep_for_traffic"], ranks["computing"]);
+}
+
 class AcrossHosts : public testing::TestWithParam<const char*> {};
 
 TEST_P(AcrossHosts, TheNightRunsOnTwoDirectAndTwoUdpHosts) {
@@ -116,6 +152,16 @@ TEST_P(KilledRank, IsNamedByAllOthersWithinTenSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Program, KilledRank, testing::Values("udp", "shm,udp", "shm,udp --providers direct"));
+
+TEST(SurvivingNight, HasATimelineFromItsLastRecovery) {
+  const ShellResult result = shell(
+      "sennit run -n 4 --restart 1 -- sennit night --survive --crash 1 --steps 12 --step-bytes 100KB --json "
+      "--timeline");
+  ASSERT_EQ(result.status, 0) << result;
+  const nlohmann::json stages = report_of(result)["timeline"]["stages"];
+  EXPECT_GE(stages[2]["step"], 4);
+  EXPECT_EQ(stages[stages.size() - 2]["step"], 11);
+}
 
 TEST(SurvivingNight, GoesOnAfterAKillAndStillChecksEveryByte) {
   for (const char* pattern : {"night", "chain", "phases"}) {

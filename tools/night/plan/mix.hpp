@@ -13,6 +13,8 @@ struct Mix {
   static constexpr int kTasks = 2;        ///< For each rank and step: a ticket, a tile and a partial image each.
   static constexpr std::uint32_t kGatherPeriod = 10;
 
+  static bool gathers(std::uint32_t step) { return (step + 1) % kGatherPeriod == 0; }
+
   Mix(const Options& options, int ranks);
 
   std::size_t halo_bytes(int direction) const;

@@ -35,6 +35,7 @@ class Library : public Backend {
   std::size_t allocated_bytes() const;
 
   void compute(Duration duration, Token token) final { computing_ = {duration, token}; }
+  bool computes_next() const { return computing_.has_value(); }
   /// Does the computing if there is any, and otherwise waits. Replaces the contents of `finished`.
   void advance(std::vector<Finished>& finished);
 

@@ -11,6 +11,7 @@
 #include "night/process/progress_bar.hpp"
 #include "night/process/usage.hpp"
 #include "night/rank.hpp"
+#include "night/timeline/recorder.hpp"
 
 namespace sennit::night {
 namespace {
@@ -28,20 +29,25 @@ struct CheckpointKeeper {
 };
 
 void run_steps(const Options& options, const Pauses& pauses, Rank& rank, Library& library, Checkpoint& checkpoint,
-               bool crash_half_way) {
+               std::optional<Recorder>& recorder, bool crash_half_way) {
   const std::uint32_t steps = options.warmup_steps + options.steps;
   ProgressBar bar(library.place().rank == 0, steps);
   CheckpointKeeper keeper{rank, checkpoint};
   std::vector<Library::Finished> finished;
   std::uint32_t paused_in_step = steps;
-  for (rank.start(now()); !rank.done();) {
+  recorder ? recorder->start(rank) : rank.start(now());
+  while (!rank.done()) {
     if (keeper.cpu_before == kForever && rank.steps_done() >= options.warmup_steps) keeper.cpu_before = cpu_time();
     if (crash_half_way && rank.steps_done() >= steps / 2) std::raise(SIGKILL);
     if (std::exchange(paused_in_step, rank.steps_done()) != rank.steps_done()) {
       pauses.take(Prng(options.seed)(Draw::pause, paused_in_step, library.place().rank));
     }
-    library.advance(finished);
-    for (const auto [token, size_bytes] : finished) rank.complete(token, size_bytes, now());
+    if (recorder) {
+      recorder->advance(rank);
+    } else {
+      library.advance(finished);
+      for (const auto [token, size_bytes] : finished) rank.complete(token, size_bytes, now());
+    }
     bar.update(rank.steps_done());
   }
 }
@@ -57,6 +63,10 @@ Program::Program(CLI::App& app) : began_(now()), bytes_before_joining_(peak_resi
   app.add_option("--sleep-ms", pauses_.sleep_ms, "In each step, also sleep for between a tenth of this and all of it")
       ->check(up_to_an_hour);
   app.add_flag("--json", json_, "Report as one line of JSON");
+}
+
+void Program::offer_timeline(CLI::App& app) {
+  app.add_flag("--timeline", timeline_, "Also report where the time went, and which machines were last");
 }
 
 void Program::offer_survival(CLI::App& app) {
@@ -76,9 +86,12 @@ Report Program::run(std::string library_name, Library& library, Checkpoint& chec
   if (first_attempt) checkpoint.joining = now() - began_;
   totals.longest_join = checkpoint.joining;
 
-  Rank rank(options_, report.place, library, checkpoint);
+  std::optional<Recorder> recorder;
+  if (timeline_) recorder.emplace(options_, library, first_attempt ? began_ : now());
+  Rank rank(options_, report.place, recorder ? static_cast<Backend&>(*recorder) : library, checkpoint);
   library.share_windows();
-  run_steps(options_, pauses_, rank, library, checkpoint, first_attempt && report.place.rank == crashing_rank_);
+  run_steps(options_, pauses_, rank, library, checkpoint, recorder,
+            first_attempt && report.place.rank == crashing_rank_);
   totals.cpu = checkpoint.cpu;
 
   report.steps = StepSummary(rank.step_times());
@@ -88,6 +101,7 @@ Report Program::run(std::string library_name, Library& library, Checkpoint& chec
   totals.library_bytes = totals.library_peak_bytes =
       totals.peak_bytes - std::min(totals.peak_bytes, bytes_before_joining_ + library.allocated_bytes());
   total_over_job(library, totals, report.counters);
+  if (recorder) report.record = recorder->finish();
   return report;
 }
 

@@ -16,6 +16,9 @@ class Program {
   explicit Program(CLI::App& app);
 
   const Options& options() const { return options_; }
+  /// Adds the flag for a library that can put the ranks' records together.
+  void offer_timeline(CLI::App& app);
+  bool wants_timeline() const { return timeline_; }
   /// Adds the flags for a library that can survive failures.
   void offer_survival(CLI::App& app);
   Report run(std::string library_name, Library& library) const;
@@ -27,7 +30,7 @@ class Program {
  private:
   Options options_;
   Pauses pauses_;
-  bool json_ = false;
+  bool json_ = false, timeline_ = false;
   int crashing_rank_ = -1;
   Time began_;
   std::uint64_t bytes_before_joining_;

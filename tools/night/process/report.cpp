@@ -76,13 +76,15 @@ std::string Report::json() const {
     fields["processor"] = cipher->processor;
   }
   for (const auto& [name, value] : counters) fields[name] = value;
+  if (timeline) fields["timeline"] = timeline->json();
   return fields.dump();
 }
 
 std::string Report::text() const {
   const Tally& tally = totals.tally;
-  std::string text = fmt::format("{} on {}: {} ranks, {} steps, seed {}\n", pattern_name(options.pattern), library,
-                                 place.ranks, options.steps, options.seed);
+  std::string text = timeline ? timeline->text() + '\n' : "";
+  text += fmt::format("{} on {}: {} ranks, {} steps, seed {}\n", pattern_name(options.pattern), library, place.ranks,
+                      options.steps, options.seed);
   text += fmt::format("  wall     {:.3f} s, after {:.2f} s to join\n", to_seconds(steps.wall),
                       to_seconds(totals.longest_join));
   text +=

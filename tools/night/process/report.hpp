@@ -6,6 +6,7 @@
 
 #include "night/process/totals.hpp"
 #include "night/step_summary.hpp"
+#include "night/timeline/timeline.hpp"
 
 namespace sennit::night {
 
@@ -29,6 +30,8 @@ struct Report {
   std::optional<Recoveries> recoveries;  ///< If the night survives failures.
   std::optional<std::uint64_t> busiest_port_bytes;
   std::optional<CipherInUse> cipher;  ///< This rank's, if the library has one.
+  std::optional<Record> record;       ///< This rank's, with `--timeline`.
+  std::optional<Timeline> timeline;   ///< Made of all ranks' records.
 
   /// One line.
   std::string json() const;

@@ -8,8 +8,6 @@ namespace {
 
 constexpr int kRoot = 0;
 
-bool gathers(std::uint32_t step) { return (step + 1) % Mix::kGatherPeriod == 0; }
-
 }  // namespace
 
 ImageGather::ImageGather(RankContext& context)
@@ -17,12 +15,12 @@ ImageGather::ImageGather(RankContext& context)
       shares_(context.reserve_buffers(rank() == kRoot ? ranks() : 1, Mix(context.options, ranks()).share_bytes)) {}
 
 void ImageGather::prepare() {
-  if (rank() != kRoot || !gathers(context_.step())) return;
+  if (rank() != kRoot || !Mix::gathers(context_.step())) return;
   for (int from = 1; from < ranks(); ++from) receive(from, context_.buffer(shares_, from), from);
 }
 
 void ImageGather::exchange() {
-  if (!gathers(context_.step())) return;
+  if (!Mix::gathers(context_.step())) return;
   const Bytes share = context_.buffer(shares_, 0);
   fill(share, context_.prng(Draw::share, context_.step(), rank()));
   if (rank() != kRoot) send(kRoot, share, 0);
@@ -34,7 +32,7 @@ void ImageGather::complete(std::size_t index, std::size_t size_bytes) {
 }
 
 void ImageGather::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {
-  if (rank != kRoot || !gathers(step)) return;
+  if (rank != kRoot || !Mix::gathers(step)) return;
   for (int from = 1; from < ranks(); ++from) visit(from, shares_.size_bytes);
 }
 

@@ -5,6 +5,7 @@
 #include "night/process/program.hpp"
 #include "processor.hpp"
 #include "survival.hpp"
+#include "timed_run.hpp"
 #include "wire/cipher_choice.hpp"
 
 namespace sennit::tool {
@@ -13,7 +14,8 @@ namespace {
 int run(const night::Program& program) {
   const bool survive = program.options().survive;
   SennitLibrary library(survive);
-  night::Report report = survive ? run_surviving(program, library) : program.run("Sennit", library);
+  night::Checkpoint start;
+  night::Report report = survive ? run_surviving(program, library) : run_timed(program, library, start);
   report.cipher = night::CipherInUse{wire::describe_cipher(library.job().settings()), describe_processor()};
   if (report.place.rank == 0) {
     report.busiest_port_bytes = night::busiest_port_bytes(report.options, machine_of_each_rank(library.job()));
@@ -24,6 +26,7 @@ int run(const night::Program& program) {
 void define(CLI::App& app) {
   const auto program = std::make_shared<night::Program>(app);
   program->offer_survival(app);
+  program->offer_timeline(app);
   app.callback([program] {
     if (const int status = run(*program); status != 0) throw CLI::RuntimeError(status);
   });

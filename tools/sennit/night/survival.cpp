@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/clock.hpp"
+#include "timed_run.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -24,7 +25,7 @@ class Survival {
     while (true) {
       try {
         if (job_.epoch() > 0) adopt_latest_checkpoint();
-        night::Report report = program_.run("Sennit", library_, checkpoint_);
+        night::Report report = run_timed(program_, library_, checkpoint_);
         report.recoveries = recoveries_;
         job_.finish();
         return report;
