@@ -72,6 +72,7 @@ Timeline twenty_machines() {
 TEST(Timeline, SaysWhenHalfNineTenthsAndAllHadFinished) {
   const auto step = twenty_machines().json()["phases"][2];
   EXPECT_EQ(step["phase"], "ordinary step");
+  EXPECT_NEAR(step["half_began_s"].get<double>(), 0.09, 1e-9);
   EXPECT_NEAR(step["all_began_s"].get<double>(), 0.19, 1e-9);
   EXPECT_EQ(step["half_s"], 10);
   EXPECT_EQ(step["p90_s"], 18);
@@ -102,9 +103,9 @@ TEST(Timeline, DividesTheSharesWhereNineTenthsHadFinished) {
   rank_use[kComputing] = 4.5, rank_use[kWaitingForCore] = 13.5;
   record.use.add(Time(28s), rank_use);
   cores.add(Time(28s), {18, 0, 0, 0});
-  rank_use[kAsleepInSum] = 4;
+  rank_use[kAsleepInSum] = 2, rank_use[kProgressInSum] = 2;
   record.use.add(Time(32s), rank_use);
-  cores.add(Time(32s), {18, 3, 1, 0});
+  cores.add(Time(32s), {19, 2, 1, 0});
   timeline.uses = use_by_phase(record, cores, timeline.milestones);
 
   const auto step = timeline.json()["phases"][2];
@@ -112,7 +113,8 @@ TEST(Timeline, DividesTheSharesWhereNineTenthsHadFinished) {
   EXPECT_EQ(step["up_to_p90"]["cores"]["other_programs"], 0.75);
   EXPECT_EQ(step["up_to_p90"]["ranks"]["waiting_for_core"], 0.75);
   EXPECT_EQ(step["after_p90"]["cores"]["disk"], 0.25);
-  EXPECT_EQ(step["after_p90"]["ranks"]["asleep_for_sum"], 1);
+  EXPECT_EQ(step["after_p90"]["ranks"]["asleep_for_sum"], 0.5);
+  EXPECT_EQ(step["after_p90"]["cores"]["progress_in_sum"], 0.25);
 }
 
 }  // namespace

@@ -16,11 +16,11 @@ double number(const Fields& fields, const char* name) { return fields.at(name).g
 std::string word(const Fields& fields, const char* name) { return fields.at(name).get<std::string>(); }
 
 std::string phase_table(const Fields& phases) {
-  std::string text = fmt::format("  {:<22}{:>7}{:>12}{:>12}{:>12}{:>12}{:>12}\n", "mean ms, by machines", "count",
-                                 "all began", "half done", "90% done", "all done", "over");
+  std::string text = fmt::format("  {:<22}{:>7}{:>12}{:>12}{:>12}{:>12}{:>12}{:>12}\n", "mean ms, by machines", "count",
+                                 "half began", "all began", "half done", "90% done", "all done", "over");
   for (const Fields& phase : phases) {
     text += fmt::format("  {:<22}{:>7}", word(phase, "phase"), number(phase, "count"));
-    for (const char* name : {"all_began_s", "half_s", "p90_s", "last_s", "over_s"})
+    for (const char* name : {"half_began_s", "all_began_s", "half_s", "p90_s", "last_s", "over_s"})
       text += fmt::format("{:>12.2f}", 1e3 * number(phase, name));
     text += '\n';
   }

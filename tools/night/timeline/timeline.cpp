@@ -40,14 +40,17 @@ Json shares(const Use& use) {
   const double rank_time = std::reduce(ranks.begin(), ranks.begin() + kOtherThreads);
   const double core_time = std::reduce(cores.begin(), cores.end());
   const double in_library = ranks[kPosting] + ranks[kProgressInTraffic] + ranks[kProgressInSum];
-  const double others = cores[kBusy] - ranks[kComputing] - in_library - ranks[kOtherThreads];
+  const double by_ranks = ranks[kComputing] + in_library + ranks[kOtherThreads];
+  // A rank's time in one long wait is spread evenly over it, and so can exceed what the kernel saw in a part of it.
+  const double scale = share_of(cores[kBusy], by_ranks);
+  const auto of_cores = [&](RankUse rank_use) { return share_of(scale * use.ranks[rank_use], core_time); };
   return {{"cores",
-           {{"computing", share_of(ranks[kComputing], core_time)},
-            {"posting", share_of(ranks[kPosting], core_time)},
-            {"progress", share_of(ranks[kProgressInTraffic], core_time)},
-            {"progress_in_sum", share_of(ranks[kProgressInSum], core_time)},
-            {"library_threads", share_of(ranks[kOtherThreads], core_time)},
-            {"other_programs", share_of(others, core_time)},
+           {{"computing", of_cores(kComputing)},
+            {"posting", of_cores(kPosting)},
+            {"progress", of_cores(kProgressInTraffic)},
+            {"progress_in_sum", of_cores(kProgressInSum)},
+            {"library_threads", of_cores(kOtherThreads)},
+            {"other_programs", share_of(cores[kBusy] - by_ranks, core_time)},
             {"disk", share_of(cores[kDisk], core_time)},
             {"stolen", share_of(cores[kStolen], core_time)},
             {"idle", share_of(cores[kIdle], core_time)}}},
@@ -66,7 +69,8 @@ Json mean_times(std::span<const Milestones> stages) {
     for (const Milestones& stage : stages) sum += to_seconds(stage.*field - stage.began);
     return sum / static_cast<double>(stages.size());
   };
-  return {{"all_began_s", mean(&Milestones::all_began)},
+  return {{"half_began_s", mean(&Milestones::half_began)},
+          {"all_began_s", mean(&Milestones::all_began)},
           {"half_s", mean(&Milestones::half)},
           {"p90_s", mean(&Milestones::ninety_percent)},
           {"last_s", mean(&Milestones::last)},
@@ -156,8 +160,9 @@ std::vector<Milestones> find_milestones(std::span<const Mark> marks, std::size_t
     Mark all = machines.front();
     for (const Mark& machine : machines) all.merge(machine);
     if (stage > 0) milestones.back().over = std::max(milestones.back().over, all.first_began);
-    milestones.push_back({all.first_began, all.last_began, percentile(machines, &Mark::finished, 50),
-                          percentile(machines, &Mark::finished, 90), all.finished, all.finished});
+    milestones.push_back({all.first_began, percentile(machines, &Mark::last_began, 50), all.last_began,
+                          percentile(machines, &Mark::finished, 50), percentile(machines, &Mark::finished, 90),
+                          all.finished, all.finished});
   }
   return milestones;
 }

@@ -11,8 +11,8 @@ namespace sennit::night {
 
 /// When so many of the machines had finished a stage.
 struct Milestones {
-  Time began;      ///< By the first rank.
-  Time all_began;  ///< By the last.
+  Time began;                  ///< By the first rank.
+  Time half_began, all_began;  ///< By every rank of so many machines.
   Time half, ninety_percent, last;
   Time over;  ///< When the next stage began, or `last` if that is later.
 };

@@ -49,7 +49,8 @@ void shift(night::Mark& mark, Duration by) {
 }
 
 void shift(night::Milestones& stage, Duration by) {
-  for (Time* time : {&stage.began, &stage.all_began, &stage.half, &stage.ninety_percent, &stage.last, &stage.over})
+  for (Time* time : {&stage.began, &stage.half_began, &stage.all_began, &stage.half, &stage.ninety_percent, &stage.last,
+                     &stage.over})
     *time += by;
 }
 
