@@ -9,6 +9,7 @@ Only the end of the log was kept, from epoch 65 on, and it shows only kills. The
 
 **A likely cause** showed in `survive_misses_plain_attributes`, which failed once because a rank refused the vote at the loop's beginning: "rank 0 has gone on to its next collective".
 That rank had waited for 0.5 s and then looked at its neighbour, which had meanwhile passed the same vote. 9eaccee6 has that race too, but the new vote after the load more often waits so long.
-A rank now refuses only if the vote is still open after one more wait, of at least 1 s. That narrows the race and does not end it: the ranks should publish their count of votes. No test forces it yet.
+A first cure waited once more, which only narrowed the race. Ranks now show their count of votes, and a neighbour that has come to the same vote is never ahead.
+`a_late_vote_is_not_refused` forces the race, and fails with either earlier version. It needs a restart: only the vote after a load leads straight to the program's own collectives.
 
 **Next.** The scenario now prints the lines before any restart that no kill explains.

@@ -28,6 +28,8 @@ _UNMATCHED_TAG = 1 << 31
 STORE_TAGS = range(_UNMATCHED_TAG + 1, 1 << 32)
 # How long a rank that has timed out waits to hear how far the others have come.
 _INQUIRY_SECONDS = 1.0
+# The words that a rank shows to the members of a group.
+_CALLS_WORD, _VOTES_WORD, _FIRST_MEMBERS_WORD = range(3)
 
 # How many more sends than receives this rank has started in the groups of this epoch.
 sends_ahead: weakref.WeakKeyDictionary[Job, int] = weakref.WeakKeyDictionary()
@@ -62,14 +64,14 @@ class Channel:
         self._label, self._finishers = label, finishers
         self._watches: dict[int, Request[Completion]] = {}
         self._watching = threading.Lock()
-        # How many collectives this rank has started. The others can read that even while its program is stuck.
+        # How many collectives and votes this rank has started. The others can read that even while its program is stuck.
         # Under `survive`, a word for each member follows: the last vote's number, and the sends to it by then.
-        words = np.zeros(1 + len(ranks) * job._survives, np.int64)
-        self._calls, self._sends_at_vote = words[:1], words[1:].view(np.uint32).reshape(-1, 2)
+        words = np.zeros(_FIRST_MEMBERS_WORD + len(ranks) * job._survives, np.int64)
+        self._counts, self._sends_at_vote = words, words[_FIRST_MEMBERS_WORD:].view(np.uint32).reshape(-1, 2)
         self._region = job.register(words, writable=False, key=label)
         # By member. Only the receives that have succeeded are counted.
         self.sends, self.receipts = collections.Counter[int](), collections.Counter[int]()
-        self._votes, self.voting_thread = 0, threading.get_ident() if job._survives else None
+        self.voting_thread = threading.get_ident() if job._survives else None
         # Those that have sent or received, and so may still do so during a vote.
         self._other_threads: set[threading.Thread] = set()
 
@@ -79,7 +81,7 @@ class Channel:
             self._other_threads.add(threading.current_thread())
 
     def begin_vote(self) -> None:
-        self._votes += 1
+        self._counts[_VOTES_WORD] += 1
         self._forget_ended_threads()
 
     def _forget_ended_threads(self) -> None:
@@ -91,15 +93,15 @@ class Channel:
         if self._other_threads:
             return
         self._sends_at_vote[:, 1] = [self.sends[member] % (1 << 32) for member in range(len(self.ranks))]
-        self._sends_at_vote[:, 0] = self._votes % (1 << 32)
+        self._sends_at_vote[:, 0] = self._counts[_VOTES_WORD] % (1 << 32)
 
     def waits_for_our_vote(self, member: int) -> bool:
         """Whether that member says so, and all of its messages have been received."""
         word = np.zeros(2, np.uint32)
         with contextlib.suppress(Error):
-            place = RemoteAddress(self._label) + word.nbytes * (1 + self.group.rank)
+            place = RemoteAddress(self._label) + word.nbytes * (_FIRST_MEMBERS_WORD + self.group.rank)
             self.job.read(self.ranks[member], place, word).wait(_INQUIRY_SECONDS)
-            return list(word) == [(self._votes + 1) % (1 << 32), self.receipts[member] % (1 << 32)]
+            return list(word) == [(self._counts[_VOTES_WORD] + 1) % (1 << 32), self.receipts[member] % (1 << 32)]
         return False
 
     def tag_for(self, tag: int) -> int:
@@ -113,10 +115,10 @@ class Channel:
         return self.ranks[member]
 
     def calls_started(self) -> int:
-        return int(self._calls.item())
+        return int(self._counts[_CALLS_WORD])
 
     def count_call(self) -> int:
-        number = self._calls[0] = self.calls_started() + 1
+        number = self._counts[_CALLS_WORD] = self.calls_started() + 1
         return number
 
     def ranks_before_call(self, number: int, is_aborted: bool) -> list[int]:
@@ -137,12 +139,18 @@ class Channel:
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
     def next_rank_if_ahead(self) -> int | None:
-        """The next member's rank in the job, if it says that it has started more collectives than this one."""
-        rank, calls = self.ranks[(self.ranks.index(self.job.rank) + 1) % len(self.ranks)], np.zeros(1, np.int64)
+        """The next member's rank in the job, if it has started more collectives than this one without having come to
+        this one's vote. Its votes are read last, since it may pass the vote and go on at any time."""
+        rank = self.ranks[(self.ranks.index(self.job.rank) + 1) % len(self.ranks)]
         with contextlib.suppress(Error):
-            self.job.read(rank, RemoteAddress(self._label), calls).wait(_INQUIRY_SECONDS)
-            return rank if calls.item() > self.calls_started() else None
+            is_ahead = self._count_of(rank, _CALLS_WORD) > self.calls_started()
+            return rank if is_ahead and self._count_of(rank, _VOTES_WORD) < self._counts[_VOTES_WORD] else None
         return None
+
+    def _count_of(self, rank: int, word: int) -> int:
+        count = np.zeros(1, np.int64)
+        self.job.read(rank, RemoteAddress(self._label) + count.nbytes * word, count).wait(_INQUIRY_SECONDS)
+        return int(count.item())
 
     def watch_senders(self) -> None:
         """Only a receive that names a peer fails when that peer dies. So this keeps one for each, which no message

@@ -76,25 +76,21 @@ class RollCall:
         request, seconds = job.world.async_all_reduce(ranks, "max"), _FIRST_LOOK_SECONDS
         for group in list(self._joined.groups):
             group._channel.begin_vote()
-        ahead: int | None = None
         while True:
             try:
                 committing, returned, waiting, hurrying, refusing, sending = request.wait(seconds)
                 break
             except TimedOut:
                 seconds = min(2 * seconds, _LONGEST_GAP_SECONDS)
-            # A rank is also ahead once it has passed this very vote, whose result is then on its way here.
-            if ahead is not None:
-                self._joined.revoke()  # A later vote of the others must not meet this one.
-                own = "commits" if commits else "has left `train`"
-                return UNEVEN_ROUNDS.format(
-                    f"rank {job.rank} {own} where rank {ahead} has gone on to its next collective"
-                )
             # If any rank of a group has gone on, then so has the one after some rank that waits here.
             for group in list(self._joined.groups):
                 group._channel.show_vote()
                 if (ahead := group._channel.next_rank_if_ahead()) is not None:
-                    break
+                    self._joined.revoke()  # A later vote of the others must not meet this one.
+                    own = "commits" if commits else "has left `train`"
+                    return UNEVEN_ROUNDS.format(
+                        f"rank {job.rank} {own} where rank {ahead} has gone on to its next collective"
+                    )
         if refusing >= 0:
             with contextlib.suppress(PeerFailed):
                 refusal = broadcast_value(job, refusal, int(refusing))

@@ -143,6 +143,10 @@ static const Scenarios kTable{
       ! OMP_NUM_THREADS=1 logged job 60 -n 3 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
       has + 'RuntimeError: all ranks must make the same rounds.* rank 1 commits where rank 2 has'
     )sh"},
+    {.name = "a_late_vote_is_not_refused", .script = R"sh(
+      OMP_NUM_THREADS=1 must logged job 60 -n 2 --restart 1 -- $python $here/late_vote.py
+      has + 'a vote is late'
+    )sh"},
     {.name = "uneven_endings_and_waits_are_an_error", .cases = {"more", "hurries"}, .script = R"sh(
       unset PYTHONUNBUFFERED  # The ranks must write whole lines.
       ! OMP_NUM_THREADS=1 logged job 60 -n 2 --grace 1 -- $python $here/uneven_commits.py $1 || fail "it ran"
