@@ -11,3 +11,14 @@
 **Test.** That scenario. It showed the bug only on crowded cores.
 
 **Cost.** A rank's restart has no word until `refresh` or `recover` has named it, so before that it must answer a crowd itself. Another fix, which kept the word for any successor of a crowd, still left a late send in one of three runs.
+
+## The first fix had a hole
+
+The scenario failed once more, in a whole run of CI, with a send of 11.1 s. Three copies on two loaded cores then failed in all six runs, with errors after up to 18 s.
+A trace of each check showed the machine's word going on for a peer that had no session.
+
+Once a rank's restart has been seen, its name is out of date and reads as 0. But 0 also stood for "anybody at this address". So the first fix held only until a rank's first restart.
+The two meanings are now apart. Without a session or a name, the word counts only for the last incarnation that was met, and otherwise for nobody.
+Three copies then passed, and their latest error came after 8.9 s. `Sessions.AMachineNeverVouchesForAStrangerAtTheAddressOfAnUnnamedPeer` holds the rule without any load.
+
+My wrong guess was that the test had missed a slow join, or that its sender had been starved.

@@ -235,11 +235,12 @@ Time MachineLink::last_within_reach(const RemoteMachine& machine, RemoteProcess&
   return stopped_in_cut ? std::min(ran_at, process.cut_from.get() + 2 * interval()) : ran_at;
 }
 
-std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, std::uint64_t incarnation,
+std::optional<MachineLink::Report> MachineLink::report_on(const Address& peer, std::optional<std::uint64_t> incarnation,
                                                           Time now) const {
   const RemoteProcess* process = state_.watched_at.get() != Time{} ? state_.find_process(peer) : nullptr;
   const std::uint64_t report = process != nullptr ? process->report.load() : 0;
-  if (report == 0 || (incarnation != 0 && low_bits(report) != low_bits(incarnation))) return std::nullopt;
+  if (report == 0 || !incarnation || (*incarnation != 0 && low_bits(report) != low_bits(*incarnation)))
+    return std::nullopt;
   const Time alive_at = std::min(Time(milliseconds(report >> kTimeShift)), now);
   const RemoteMachine& machine = state_.machine_at(peer, now);
   const bool is_heard = since_heard(machine.heard, now) < options_.timeout / 4;

@@ -59,8 +59,8 @@ class MachineLink {
   /// Asks the peer's machine about it, if that is due. Returns when to call again, for as long as the peer is waited
   /// for. It is `urgent` if the peer is about to be given up.
   Time watch(const Address& peer, bool urgent, Time now);
-  /// An `incarnation` of 0 stands for any.
-  std::optional<Report> report_on(const Address& peer, std::uint64_t incarnation, Time now) const;
+  /// An `incarnation` of 0 stands for any. Without one there is no report.
+  std::optional<Report> report_on(const Address& peer, std::optional<std::uint64_t> incarnation, Time now) const;
   /// Whether this endpoint was behind at its last mark.
   bool is_behind() const { return behind_; }
   /// Since when no report shows the peer to be within reach, because our own port is blocked; or `kNever`.

@@ -93,12 +93,15 @@ class Sessions {
   /// The peer's record, without allocating one. It may be null if no session with the peer has been attempted.
   const Session* find(PeerIndex peer) const { return sessions_.find(peer); }
   const PerPeer<Session>& all() const { return sessions_; }
-  /// The incarnation for which the peer's machine may vouch: that of the open session, or else the one that was named.
-  /// It is 0 if whoever has the address counts as the peer.
-  std::uint64_t awaited_incarnation(PeerIndex peer) const {
+  /// The incarnation for which the peer's machine may vouch: that of the open session, or else the one that was named,
+  /// or else the last one met. It is 0 only if whoever has the address counts as the peer.
+  std::optional<std::uint64_t> awaited_incarnation(PeerIndex peer) const {
     const Session* session = find(peer);
     if (session != nullptr && session->state == Session::State::open) return session->peer_incarnation;
-    return options_.admits(peer, {}) ? 0 : options_.named_incarnation(peer);
+    if (options_.admits(peer, {})) return 0;
+    if (const std::uint64_t named = options_.named_incarnation(peer)) return named;
+    if (session != nullptr && session->peer_incarnation != 0) return session->peer_incarnation;
+    return std::nullopt;
   }
   const Address& own_address() const { return own_address_; }
   const Address& address_of(PeerIndex peer) const { return peers_.address_of(peer); }
