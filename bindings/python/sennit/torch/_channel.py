@@ -64,7 +64,7 @@ class Channel:
         self._label, self._finishers = label, finishers
         self._watches: dict[int, Request[Completion]] = {}
         self._watching = threading.Lock()
-        # How many collectives and votes this rank has started. The others can read that even while its program is stuck.
+        # How many collectives and votes this rank has started. Others can read that even while its program is stuck.
         # Under `survive`, a word for each member follows: the last vote's number, and the sends to it by then.
         words = np.zeros(_FIRST_MEMBERS_WORD + len(ranks) * job._survives, np.int64)
         self._counts, self._sends_at_vote = words, words[_FIRST_MEMBERS_WORD:].view(np.uint32).reshape(-1, 2)
