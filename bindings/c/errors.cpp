@@ -8,7 +8,7 @@ namespace {
 // The enumerations are converted by casts.
 static_assert(SENNIT_NO_ROUTE == int(Errc::no_route) && SENNIT_OVERTAKEN == int(Errc::overtaken));
 static_assert(SENNIT_MAY_HAVE_HAPPENED == int(Outcome::may_have_happened));
-static_assert(SENNIT_READ == int(Operation::read) && SENNIT_REMOTE_WRITE == int(Operation::remote_write));
+static_assert(SENNIT_READ == int(Operation::read) && SENNIT_WATCH == int(Operation::watch));
 static_assert(SENNIT_F64 == int(AtomicType::f64) && SENNIT_MASKED_SWAP == int(AtomicOp::masked_swap));
 static_assert(SENNIT_READABLE == int(Rights::read) && SENNIT_WRITABLE == int(Rights::write));
 static_assert(SENNIT_DROP == int(PeekAction::discard) && SENNIT_EVENT_CLOSED == int(PeerEvent::Kind::closed));

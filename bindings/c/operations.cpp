@@ -145,6 +145,11 @@ int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void*
   });
 }
 
+int sennit_watch(sennit_endpoint* endpoint, int peer, const sennit_options* options) {
+  const Call call(endpoint, options);
+  return call.post(&Endpoint::watch, &Endpoint::async_watch, Peer(peer), call.receiving());
+}
+
 int sennit_cancel(sennit_endpoint* endpoint, void* context) { return endpoint->endpoint().cancel(context) ? 1 : 0; }
 
 int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, sennit_peek_action action,

@@ -22,6 +22,7 @@ enum class Operation : std::uint8_t {
   atomic,
   remote_write,  ///< A peer's write with immediate data has landed here. Nothing was posted for it.
   collective,    ///< A collective. This appears only in the request of a `Group`.
+  watch,
 };
 
 /// The end of one operation. From here on the library never touches that operation's buffers.

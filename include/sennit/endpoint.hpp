@@ -144,6 +144,10 @@ class SENNIT_API Endpoint {
   Status peek(Peer from, Tag tag, PeekAction action = PeekAction::look, const ReceiveOptions& options = {});
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options = {});
   Status discard(Claim claim, const ReceiveOptions& options = {});
+  /// Waits for the peer to fail or close, within the bounds of P4, and completes with the reason. It never succeeds.
+  /// It takes no message and delays none. In all else it is like an unmatched receive that names the peer: it takes a
+  /// place in the receive queue, and `cancel`, `withdraw` and `close` end it. The options about matching are ignored.
+  Status watch(Peer peer, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
   /// As `cancel`, but as if the receive had never been posted: it gets no completion, and its counter does not count
@@ -192,6 +196,7 @@ class SENNIT_API Endpoint {
                                    const ReceiveOptions& options = {});
   [[nodiscard]] Request async_receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options = {});
   [[nodiscard]] Request async_discard(Claim claim, const ReceiveOptions& options = {});
+  [[nodiscard]] Request async_watch(Peer peer, const ReceiveOptions& options = {});
   [[nodiscard]] Request async_read(Peer from, RemoteAddress source, const IoVec& buffer,
                                    const SendOptions& options = {});
   [[nodiscard]] Request async_write(Peer to, RemoteAddress target, const ConstIoVec& data,

@@ -67,7 +67,8 @@ enum sennit_operation {
   SENNIT_WRITE,
   SENNIT_ATOMIC,
   SENNIT_REMOTE_WRITE,
-  SENNIT_COLLECTIVE
+  SENNIT_COLLECTIVE,
+  SENNIT_WATCH
 };
 
 enum sennit_rights { SENNIT_READABLE = 1, SENNIT_WRITABLE = 2 };
@@ -356,7 +357,10 @@ int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t i
                    void* context);
 int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size,
                         const sennit_options* options);
-/* Returns 1 if it found an unmatched receive with this context, which then completes with SENNIT_CANCELED. */
+/* Waits for the peer to fail or close, and completes with the reason. It takes no message. */
+int sennit_watch(sennit_endpoint* endpoint, int peer, const sennit_options* options);
+/* Returns 1 if it found a watch or an unmatched receive with this context, which then completes with SENNIT_CANCELED.
+ */
 int sennit_cancel(sennit_endpoint* endpoint, void* context);
 /* Completes with the message that such a receive would get now, or with SENNIT_NO_MESSAGE. */
 int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, enum sennit_peek_action action,

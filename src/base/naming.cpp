@@ -22,6 +22,8 @@ std::string_view phrase_of(Operation operation) {
       return "atomic on";
     case Operation::collective:
       return "collective with";
+    case Operation::watch:
+      return "watch on";
     case Operation::remote_write:
       return "write by";
   }

@@ -148,6 +148,10 @@ Status Messenger::discard(Claim claim, const ReceiveOptions& options) {
   return parts_->ask_doubted_senders(parts_->matcher.take_claimed(claim, Role::discard, {}, options));
 }
 
+Status Messenger::watch(PeerIndex peer, const ReceiveOptions& options) {
+  return parts_->matcher.receives().watch(peer, options);
+}
+
 bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel(context); }
 
 bool Messenger::withdraw(void* context) { return parts_->matcher.receives().withdraw(context); }

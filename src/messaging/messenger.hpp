@@ -60,6 +60,7 @@ class Messenger final : public TransportClient {
   /// the reason, as a `discard` does.
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options);
   Status discard(Claim claim, const ReceiveOptions& options);
+  Status watch(PeerIndex peer, const ReceiveOptions& options);
   bool cancel(void* context);
   bool withdraw(void* context);
   void cease_outlasting(void* context);

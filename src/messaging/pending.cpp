@@ -30,6 +30,7 @@ std::string_view waits_for(const Request& request) {
 
 std::string_view waits_for(const Receive& receive) {
   if (!receive.accepting) return "matched; its bytes are arriving";
+  if (receive.role == Role::watch) return "the peer's end";
   return receive.is_peek() ? "word from peers that hold messages back" : "no matching message";
 }
 
@@ -68,7 +69,7 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
   kind_begins = list.size();
   mechanisms.matcher.receives().all().for_each([&](const Receive& receive) {
     add(receive, receive.posted_at,
-        {.operation = receive.is_peek() ? Operation::peek : Operation::receive,
+        {.operation = receive.operation(),
          .peer = receive.pattern.source,
          .tag = receive.pattern.tag,
          .ignore = receive.pattern.ignore,

@@ -55,6 +55,29 @@ TEST_P(Conformance, WhatWaitsForAClosedPeerFailsAndAnEventSaysWhy) {
       });
 }
 
+TEST_P(Conformance, AWatchTakesNoMessageAndEndsWhenItIsCanceledOrItsPeerCloses) {
+  run(
+      [](Rank& rank) {
+        int canceled = 0, kept = 0;
+        EXPECT_EQ(rank.endpoint.watch(kAnyPeer), Errc::invalid_argument);
+        rank.endpoint.watch(rank.other(), {.context = &canceled}).check();
+        rank.endpoint.watch(rank.other(), {.context = &kept, .ignore = kAnyTag}).check();
+        rank.await_message(rank.other(), 0);
+        EXPECT_EQ(rank.finish(rank.endpoint.receive(rank.other(), 0, {})).operation, Operation::receive);
+        EXPECT_TRUE(rank.endpoint.cancel(&canceled));
+        EXPECT_EQ(rank.next().status, Errc::canceled);
+        rank.barrier();
+        const Completion end = rank.next();
+        EXPECT_EQ(end.status, Errc::peer_closed);
+        EXPECT_TRUE(end.context == &kept && end.operation == Operation::watch && end.peer == rank.other());
+      },
+      [](Rank& rank) {
+        rank.finish(rank.endpoint.send(rank.other(), 0, {}));
+        rank.barrier();
+        rank.endpoint.close();
+      });
+}
+
 TEST_P(Conformance, ClosingCancelsWhatCannotFinishAndReportsIt) {
   const Buffer large = pattern(600'000, 2);
   run(

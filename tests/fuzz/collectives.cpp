@@ -31,7 +31,7 @@ class Mailbox final : public Channel {
   static Rank rank_at(const Address& address) { return address.port - 1U; }
 
   Status post(const Transfer& transfer) override {
-    if (transfer.kind == Transfer::Kind::receive) return receives_.push_back(transfer), Status();
+    if (transfer.operation() != Operation::send) return receives_.push_back(transfer), Status();
     Message& message = wire_.emplace_back(Message{rank_, rank_at(*transfer.peer), transfer.tag, transfer.data,
                                                   Data(transfer.bytes.begin(), transfer.bytes.end()), transfer});
     if (transfer.kind != Transfer::Kind::send) message.send.reset();
@@ -94,7 +94,7 @@ class Mailbox final : public Channel {
     completion.context = transfer.listener;
     completion.tag = transfer.tag;
     completion.label = transfer.label;
-    completion.operation = transfer.kind == Transfer::Kind::receive ? Operation::receive : Operation::send;
+    completion.operation = transfer.operation();
     completions.push_back(completion);
   }
 

@@ -74,7 +74,7 @@ class Liar final : Channel {
  private:
   Status post(const Transfer& transfer) override {
     Transfer altered = transfer;
-    if (transfer.kind != Transfer::Kind::receive && *transfer.peer == lies_.victim) lies_.alter(altered);
+    if (transfer.operation() == Operation::send && *transfer.peer == lies_.victim) lies_.alter(altered);
     return channel_.post(altered);
   }
   bool cancel(Listener& listener) override { return channel_.cancel(listener); }

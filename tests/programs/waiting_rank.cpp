@@ -102,6 +102,11 @@ std::vector<Way<Cpp>> cpp_ways() {
     return requests[wait_any(requests).value()].wait(0s).status.code();
   });
   add("co_await", [](Cpp& self) { return await(self.request()).get(); });
+  add("watch", [](Cpp& self) {
+    Request watch = self.endpoint.async_watch(self.peer);
+    self.endpoint.inject(self.peer, kNeverMatched, {}).check();
+    return begin_fault(), watch.wait().status.code();
+  });
   add("flush", [](Cpp& self) {
     self.endpoint.inject(self.peer, kNeverMatched, {}).check();
     return begin_fault(), self.endpoint.flush().code();

@@ -2,24 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <random>
-
 #include "bindings/libfabric/label.hpp"
 #include "bindings/libfabric/mpi/client.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
 
 namespace sennit::plugin {
-namespace {
-
-// MPI keeps no tag free for us, but will not hit on this one of 2^64.
-Tag random_tag() {
-  std::random_device source;
-  return std::uniform_int_distribution<Tag>()(source);
-}
-
-}  // namespace
-
-ProbedPeers::ProbedPeers() : unmatched_tag_(random_tag()) {}
 
 void ProbedPeers::note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t label) {
   thread_local Time next_look;
@@ -38,7 +25,7 @@ void ProbedPeers::note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t
                 watch.address);
   if (watch.posted) return;
   const ReceiveOptions options{.context = &watch, .label = label | label::kWatching, .outlasts_closing = true};
-  watch.posted = endpoint.receive(peer, unmatched_tag_, {}, options).ok();
+  watch.posted = endpoint.watch(peer, options).ok();
 }
 
 void ProbedPeers::note_failure(const Completion& failure) {

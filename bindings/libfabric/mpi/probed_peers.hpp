@@ -1,5 +1,5 @@
 // The library watches a peer only while an operation waits for it. MPI_Probe peeks again and again, and has none
-// between its peeks. So a peer that it names gets a *watch*, which is a receive that no message matches. MPI_Iprobe
+// between its peeks. So a peer that it names gets an `Endpoint::watch`. MPI_Iprobe
 // gets none: it waits for nothing, and a right program may call it for a process that has long since finalized.
 #pragma once
 
@@ -13,8 +13,6 @@ namespace sennit::plugin {
 
 class ProbedPeers {
  public:
-  ProbedPeers();
-
   /// Call before each peek that names the peer. It ends the job if the watch has failed, since MPI would only peek
   /// again. `label` is the endpoint's.
   void note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t label);
@@ -37,9 +35,8 @@ class ProbedPeers {
 
   static void end_if_lapsed(sennit::Endpoint& endpoint, Watch& watch, Time now);
 
-  const Tag unmatched_tag_;
   std::mutex mutex_;
-  std::unordered_map<std::uint32_t, Watch> watches_;  ///< By peer. Each is its receive's context, so none is erased.
+  std::unordered_map<std::uint32_t, Watch> watches_;  ///< By peer. Each is its watch's context, so none is erased.
 };
 
 }  // namespace sennit::plugin

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "bindings/libfabric/messages.hpp"
 #include "bindings/libfabric/open_mpi/tables.hpp"
 
 namespace sennit::plugin::open_mpi {
@@ -100,9 +101,10 @@ void Watch::set(const std::vector<int>& ranks, MpiWindow window, MpiGroup group)
   const std::vector<int> translated = in_world(ranks, window, group);
   for (std::size_t at = 0; at < ranks.size(); ++at) {
     const auto [entry, is_new] = receives_.try_emplace(ranks[at]);
-    if (is_new && translated[at] >= 0 &&
-        receive(nullptr, 0, type, translated[at], kUnusedTag, all, &entry->second) != 0)
-      entry->second = nullptr;
+    if (!is_new || translated[at] < 0) continue;
+    next_receive_is_watch = true;
+    if (receive(nullptr, 0, type, translated[at], kUnusedTag, all, &entry->second) != 0) entry->second = nullptr;
+    next_receive_is_watch = false;
   }
 }
 

@@ -1,6 +1,6 @@
 // Open MPI 4's osc/pt2pt takes its answers by receives from any rank, so while a one-sided call waits for one, nothing
 // names its target and the library does not watch that. A call that has waited for a while therefore gets a receive
-// from each rank that it is waiting for. No message matches those, and the failure of one ends the job.
+// from each rank that it is waiting for. The plug-in posts those as watches, and the failure of one ends the job.
 #pragma once
 
 #include <map>

@@ -161,6 +161,11 @@ class Endpoint:
         """Drops a claimed message. Its send succeeds."""
         return Request(self._core, self._core.discard(claimed))
 
+    def watch(self, peer: Peer) -> Request[Completion]:
+        """Gives a request that raises `PeerFailed` once the peer fails or closes, and never succeeds. It takes no
+        message. A wait that times out leaves it pending. Cancel it, or drop it, to stop watching."""
+        return Request(self._core, self._core.watch(self._number(peer)))
+
     def allocate(
         self,
         shape: int | tuple[int, ...],

@@ -38,7 +38,7 @@ class Request(Coroutine[Any, Any, T]):
         raise error_for("timed_out", f"the operation has not ended after {timeout} s")
 
     def cancel(self) -> bool:
-        """Ends a receive that has not matched yet with `Canceled`. Returns whether it did."""
+        """Ends a watch, or a receive that has not matched yet, with `Canceled`. Returns whether it did."""
         return self._core.cancel()
 
     def __await__(self) -> Generator[Any, Any, T]:

@@ -8,7 +8,7 @@ namespace {
 // Longer than a round trip in any cluster. A holder that is paused makes each poll take so long.
 constexpr Duration kLongestWaitForHolders = std::chrono::milliseconds(100);
 
-class AwaitedOperation final : public Awaitable {
+class AwaitedOperation : public Awaitable {
  public:
   AwaitedOperation(EndpointHandle& owner, Requests::Handle operation)
       : Awaitable(owner), operation_(std::move(operation)) {}
@@ -17,8 +17,24 @@ class AwaitedOperation final : public Awaitable {
   const std::optional<Completion>& result() const override { return operation_->completion; }
   Requests::Topic topic() const override { return operation_.get(); }
 
- private:
+ protected:
   Requests::Handle operation_;
+};
+
+class AwaitedWatch final : public AwaitedOperation {
+ public:
+  using AwaitedOperation::AwaitedOperation;
+  ~AwaitedWatch() override {
+    if (is_posted() && owner().endpoint().withdraw(operation_.get())) owner().requests.forget(*operation_);
+  }
+
+  bool cancel() override {
+    owner().queue();
+    return is_posted() && owner().endpoint().cancel(operation_.get());
+  }
+
+ private:
+  bool is_posted() { return !operation_->completion && !owner().inherited() && !owner().in_recover; }
 };
 
 class AwaitedReceive final : public Awaitable {
@@ -227,6 +243,10 @@ void Awaitable::await_landing() {
 
 std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Handle operation) {
   return std::make_unique<AwaitedOperation>(owner, std::move(operation));
+}
+
+std::unique_ptr<Awaitable> await_watch(EndpointHandle& owner, Requests::Handle watch) {
+  return std::make_unique<AwaitedWatch>(owner, std::move(watch));
 }
 
 std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted) {

@@ -64,6 +64,8 @@ class Awaitable {
 
 /// A send, discard, read, write or atomic, which goes on whoever gives up.
 std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Handle operation);
+/// A watch, which ends when its request is dropped.
+std::unique_ptr<Awaitable> await_watch(EndpointHandle& owner, Requests::Handle watch);
 /// Posts a receive or peek. Unless `keep_posted`, the last wait that ends without its result withdraws it.
 std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted);
 /// The next remote write with immediate data. Nothing is posted, and the write is taken only as it is shown.

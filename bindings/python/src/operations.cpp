@@ -24,7 +24,8 @@ const Strides* or_null(const std::optional<Strides>& strides) { return strides ?
 
 /// Calls `post(context, buffer, counter)` without the GIL, and throws `Error` if that refuses.
 template <class Post>
-std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access access, py::handle counter, Post post) {
+std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access access, py::handle counter, Post post,
+                                 decltype(&await_operation) await = await_operation) {
   const auto operation = std::make_shared<PendingOperation>();
   if (memory) operation->buffer = std::make_shared<Buffer>(memory, access, Buffer::strided);
   operation->counter = py::reinterpret_borrow<py::object>(counter);
@@ -40,7 +41,7 @@ std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access a
     operation->buffer.reset();
     throw;
   }
-  return await_operation(self, operation);
+  return await(self, operation);
 }
 
 std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::object memory, py::object counter,
@@ -86,6 +87,13 @@ auto discard(Self& self, const Completion& claimed) {
   return start(self, {}, Buffer::read, py::none(), [&](void* context, const Buffer*, Counter*) {
     return self.endpoint().discard(claimed.claim, {.context = context});
   });
+}
+
+auto watch(Self& self, int peer) {
+  const auto post = [&](void* context, const Buffer*, Counter*) {
+    return self.endpoint().watch(Peer(peer), {.context = context});
+  };
+  return start(self, {}, Buffer::read, py::none(), post, await_watch);
 }
 
 void inject(Self& self, int to, Tag tag, py::handle data) {
@@ -158,6 +166,7 @@ void define_operations(py::class_<EndpointHandle>& endpoint) {
       .def("peek", &peek, of_endpoint)
       .def("receive_claimed", &receive_claimed, of_endpoint)
       .def("discard", &discard, of_endpoint)
+      .def("watch", &watch, of_endpoint)
       .def("next_write", &await_write, of_endpoint)
       .def("read", &read_remote, of_endpoint)
       .def("write", &write, of_endpoint)

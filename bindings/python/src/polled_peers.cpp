@@ -1,5 +1,3 @@
-#include <random>
-
 #include "bindings.hpp"
 
 namespace sennit::python {
@@ -7,12 +5,6 @@ namespace {
 
 // Bounds what is kept for a program that polls with a new tag every time.
 constexpr std::size_t kMostPollersOfPeer = 4096;
-
-// No program keeps a tag free for us, but none will hit on this one of 2^64.
-Tag random_tag() {
-  std::random_device source;
-  return std::uniform_int_distribution<Tag>()(source);
-}
 
 void add(std::set<Poller>& pollers, const Poller& poller) {
   if (pollers.size() == kMostPollersOfPeer) pollers.erase(pollers.begin());
@@ -25,8 +17,6 @@ bool has_any_task_of(const std::set<Poller>& pollers, const Poller& poller) {
 }
 
 }  // namespace
-
-PolledPeers::PolledPeers(EndpointHandle& owner) : owner_(owner), unmatched_tag_(random_tag()) {}
 
 void PolledPeers::polled_in_vain(const Poller& poller, bool by_peek, const Completion* failure) {
   const Pattern& pattern = poller.pattern;
@@ -42,7 +32,7 @@ void PolledPeers::polled_in_vain(const Poller& poller, bool by_peek, const Compl
   if (failure != nullptr) return watch->fail(*failure);
   if (watch->posted) return;
   owner_.requests.expect(watch);
-  watch->posted = owner_.endpoint().receive(pattern.source, unmatched_tag_, {}, {.context = watch.get()}).ok();
+  watch->posted = owner_.endpoint().watch(pattern.source, {.context = watch.get()}).ok();
   if (!watch->posted) owner_.requests.forget(*watch);  // The next poll tries again.
 }
 

@@ -33,7 +33,7 @@ struct Poller {
 };
 
 /// The library watches a peer only while an operation waits for it, and a program that polls has none between its
-/// polls. So a peer that was polled in vain gets a *watch*, a receive that no message matches. If that fails, the
+/// polls. So a peer that was polled in vain gets an `Endpoint::watch`. If that fails, the
 /// failure is kept for the next poll of each poller. All is forgotten once an operation with the peer succeeds.
 ///
 /// A loop may make each poll in a new task, as `wait_for` does with a coroutine. So a task that has not polled yet is
@@ -41,7 +41,7 @@ struct Poller {
 /// as long as it would take to find the peer silent again.
 class PolledPeers {
  public:
-  explicit PolledPeers(EndpointHandle& owner);
+  explicit PolledPeers(EndpointHandle& owner) : owner_(owner) {}
 
   /// Call when a poll has found no message. `failure` is what ended its receive, if it has not seen that.
   void polled_in_vain(const Poller& poller, bool by_peek, const Completion* failure = nullptr);
@@ -76,7 +76,6 @@ class PolledPeers {
   void end_watch(Peer peer);
 
   EndpointHandle& owner_;
-  const Tag unmatched_tag_;
   std::map<Peer, std::shared_ptr<Watch>> watches_;
   std::map<Peer, std::shared_ptr<void>> failing_;  ///< The peers with which nothing has succeeded since a failure.
 };

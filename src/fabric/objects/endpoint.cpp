@@ -75,6 +75,11 @@ Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
   return state_->post(options, [&](Messenger& messenger) { return messenger.discard(claim, options); });
 }
 
+Status Endpoint::watch(Peer peer, const ReceiveOptions& options) {
+  return state_->post_to(peer, options,
+                         [&](Messenger& messenger, PeerIndex index) { return messenger.watch(index, options); });
+}
+
 bool Endpoint::cancel(void* context) { return state_->cancel(context); }
 
 bool Endpoint::withdraw(void* context) {

@@ -64,6 +64,11 @@ Request Endpoint::async_discard(Claim claim, const ReceiveOptions& options) {
                [&](const ReceiveOptions& routed) { return discard(claim, routed); });
 }
 
+Request Endpoint::async_watch(Peer peer, const ReceiveOptions& options) {
+  return start(state_, {.peer = peer, .operation = Operation::watch}, options,
+               [&](const ReceiveOptions& routed) { return watch(peer, routed); });
+}
+
 Request Endpoint::async_read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return start(state_, {.peer = from, .operation = Operation::read}, options,
                [&](const SendOptions& routed) { return read(from, source, buffer, routed); });

@@ -28,6 +28,7 @@ struct Transfer {
     /// A send that may be copied and succeed at once. If it then fails, it gets a second completion with no listener.
     buffered,
     receive,
+    watch,  ///< It ends when the peer fails or closes.
   };
 
   Kind kind = Kind::send;
@@ -39,6 +40,10 @@ struct Transfer {
   Listener* listener = nullptr;
   std::uint32_t label = 0;
   bool background = false;  ///< Whether no caller is waiting for the completion, so that it must wake the driver.
+
+  Operation operation() const {
+    return kind == Kind::receive ? Operation::receive : kind == Kind::watch ? Operation::watch : Operation::send;
+  }
 };
 
 /// Sends and receives messages for the collectives. Its calls mean what they mean on `Endpoint`, and none delivers a

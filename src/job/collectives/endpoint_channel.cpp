@@ -40,6 +40,8 @@ Status EndpointChannel::post(const Transfer& transfer) try {
                               .counter = counter,
                               .label = transfer.label,
                               .buffered = transfer.kind == Transfer::Kind::buffered});
+    case Transfer::Kind::watch:
+      return endpoint_->watch(peer, {.context = transfer.listener, .counter = counter, .label = transfer.label});
     case Transfer::Kind::receive:
       break;
   }

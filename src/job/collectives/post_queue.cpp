@@ -9,7 +9,7 @@ bool PostQueue::post(Transfer transfer) {
   const Status status = waiting_.empty() ? channel_.post(transfer) : Errc::try_again;
   if (status.ok()) return transfer.kind != Transfer::Kind::inject;
   // The caller now keeps the bytes until the completion, so they need no copy.
-  if (transfer.kind != Transfer::Kind::receive) transfer.kind = Transfer::Kind::send;
+  if (transfer.operation() == Operation::send) transfer.kind = Transfer::Kind::send;
   if (status == Errc::try_again) {
     waiting_.push_back(transfer);
   } else {
@@ -53,7 +53,7 @@ void PostQueue::end(const Transfer& transfer, Status status) {
                     .tag = transfer.tag,
                     .label = transfer.label,
                     .status = status,
-                    .operation = transfer.kind == Transfer::Kind::receive ? Operation::receive : Operation::send});
+                    .operation = transfer.operation()});
 }
 
 }  // namespace sennit::collectives

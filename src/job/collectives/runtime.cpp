@@ -24,7 +24,8 @@ constexpr Duration kLinger = std::chrono::seconds(10);
 
 /// Whether it stands for a completion that the queue had no memory for.
 bool was_lost(const Completion& completion) {
-  return completion.status == Errc::out_of_resources && completion.tag == 0 && completion.label == 0;
+  return completion.status == Errc::out_of_resources && completion.tag == 0 && completion.label == 0 &&
+         completion.operation != Operation::watch;
 }
 
 Collective referring_to(const Reduction::Combine& operation, const Collective& call) {
@@ -367,7 +368,7 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
   for (const Completion& completion : completions) {
     if (was_lost(completion)) forget_transfers();
     if (has_lost_completions_) continue;
-    if (!is_collective(completion.tag)) {
+    if (!is_collective(completion.tag) && completion.operation != Operation::watch) {
       if (resources_.other_completions) resources_.other_completions(completion);
     } else if (!try_allocating([&] { engine_.completed(completion); })) {
       resources_.endpoint.close(Duration::zero());

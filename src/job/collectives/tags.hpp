@@ -46,8 +46,6 @@ constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag); }
 inline constexpr Tag kCallBits = 0xffff;
 inline constexpr Tag kLaneBits = 0xff;
 inline constexpr Tag kFailureNoticeTag = Tag{1} << 62;
-/// A receive with this tag only watches its peer, and ends when the peer fails.
-inline constexpr Tag kNeverSentTag = kFailureNoticeTag + 1;
 
 constexpr bool is_collective(Tag tag) { return tag >= kFailureNoticeTag; }
 

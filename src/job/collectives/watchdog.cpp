@@ -144,9 +144,8 @@ Rank Watchdog::member_ahead(std::uint32_t distance) const {
 }
 
 void Watchdog::watch(Rank member) {
-  group_.posts().post({.kind = Transfer::Kind::receive,
+  group_.posts().post({.kind = Transfer::Kind::watch,
                        .peer = &group_.layout().address_of(member),
-                       .tag = kNeverSentTag,
                        .listener = this,
                        .label = member,
                        .background = true});

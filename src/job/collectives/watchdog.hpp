@@ -98,7 +98,7 @@ class Watchdog final : public Listener {
   /// The distances of the members ahead that do not have the group, and how many in a row those are, from the next on.
   std::set<std::uint32_t> without_group_;
   std::uint32_t stands_in_for_ = 0;
-  std::size_t watches_ = 0;           ///< How many of the receives by which members are watched have yet to end.
+  std::size_t watches_ = 0;           ///< How many of the watches have yet to end.
   std::optional<Failure> departed_;   ///< A member that has closed or exited, perhaps having finished the call.
   unsigned looks_since_failure_ = 0;  ///< How many of the looks have found the group failed. It wraps.
   unsigned looks_ = 0;                ///< How many looks there have been. It wraps.

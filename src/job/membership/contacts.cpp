@@ -6,7 +6,7 @@ namespace {
 using collectives::Transfer;
 using namespace std::chrono_literals;
 
-constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirstTag + 1;
+constexpr Tag kReportTag = Contacts::kFirstTag;
 // Some failures are reported at once, so trying again must not become a spin.
 constexpr Duration kRetryGap = 100ms;
 // When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches, as are spares.
@@ -188,7 +188,7 @@ Time Contacts::serve(Contact& contact, const Membership::Link& link) {
   if (now_ < contact.resting_until) return contact.resting_until;
 
   Status status;
-  if (must_watch) contact.watching = (status = contact.post(Transfer::Kind::receive, kNeverSentTag, {})).ok();
+  if (must_watch) contact.watching = (status = contact.post(Transfer::Kind::watch)).ok();
   if (must_send && status.ok()) {
     Report report = membership_.report_for(contact.member, contact.reply.value_or(false));
     report.lack = contact.our_lack;

@@ -1,6 +1,6 @@
 // Carries a `Membership`'s reports over a channel, and tells it when a contact fails.
 //
-// A contact is watched by a receive that names it and never matches, so the library's own liveness is the failure
+// A contact is watched by `Endpoint::watch`, so the library's own liveness is the failure
 // detector and the bounds of P4 apply. A contact is sent a report only if it lacks something, and at most one is under
 // way. When that ends, the next is the state as it is then, so a burst of changes costs a slow contact one message.
 //
@@ -52,7 +52,7 @@ class Contacts {
     void failed(Errc reason);
     /// Whether its transfers may have gone into a session with a former member that had its port.
     bool may_have_others_session() const;
-    Status post(collectives::Transfer::Kind kind, Tag tag, Bytes bytes);
+    Status post(collectives::Transfer::Kind kind, Tag tag = 0, Bytes bytes = {});
 
     Contacts& owner;
     const Member member;
@@ -60,7 +60,7 @@ class Contacts {
     std::uint64_t news = 0, votes = 0;
     /// Set while the contact is owed a reply. The value says whether that must include the whole view.
     std::optional<bool> reply;
-    bool watching = false;   ///< Whether the receive is posted that fails when the contact does.
+    bool watching = false;   ///< Whether the watch is posted, which fails when the contact does.
     bool met = false;        ///< Whether a report has passed between us, in either direction.
     bool knows_end = false;  ///< Whether the contact has told us that the job has finished.
     /// An exit that may be a former member's raises a doubt. The next transfer settles it, since it needs a new

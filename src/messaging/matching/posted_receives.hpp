@@ -19,11 +19,11 @@ class PostedReceives {
 
   void add(PeerState* source, Receive& receive) {
     receive.order = next_order_++;
-    list_of(source).push_back(receive);
+    list_of(source, receive).push_back(receive);
   }
   void remove(PeerState* source, Receive& receive) {
     if (indexed(receive)) unindex(receive);
-    list_of(source).remove(receive);
+    list_of(source, receive).remove(receive);
   }
 
   /// The earliest posted receive that matches this message from the peer, or null.
@@ -58,7 +58,10 @@ class PostedReceives {
   static Receive* earlier(Receive* a, Receive* b) { return !a || (b && b->order < a->order) ? b : a; }
   static Receive* first_from(const ReceiveList& list, std::uint64_t order);
 
-  ReceiveList& list_of(PeerState* source) { return source ? source->posted : any_source_; }
+  ReceiveList& list_of(PeerState* source, const Receive& receive) {
+    if (source == nullptr) return any_source_;
+    return receive.role == Role::watch ? source->watches : source->posted;
+  }
   bool indexed(const Receive& receive) const { return !index_.empty() && index_.contains(slot_of(receive.id)); }
 
   Receive* search(const PeerState& peer_state, const Envelope& envelope);

@@ -11,9 +11,9 @@
 
 namespace sennit::messaging {
 
-enum class Role : std::uint8_t { receive, multi_receive, discard, peek_look, peek_claim, peek_discard };
+enum class Role : std::uint8_t { receive, multi_receive, discard, watch, peek_look, peek_claim, peek_discard };
 
-/// A receive, peek or discard of ours, from posting to its last completion.
+/// A receive, peek, discard or watch of ours, from posting to its last completion.
 struct Receive {
   /// The link in the list of posted receives. The receive is in it for as long as it waits for a message.
   ListHook<Receive> hook;
@@ -42,6 +42,10 @@ struct Receive {
   Errc ending = Errc::ok;
 
   bool is_peek() const { return role >= Role::peek_look; }
+  Operation operation() const {
+    if (is_peek()) return Operation::peek;
+    return role == Role::discard ? Operation::discard : role == Role::watch ? Operation::watch : Operation::receive;
+  }
 };
 
 /// A matched message whose bytes have not all come.

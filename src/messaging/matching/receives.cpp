@@ -9,11 +9,6 @@
 namespace sennit::messaging {
 namespace {
 
-Operation operation_of(const Receive& receive) {
-  if (receive.is_peek()) return Operation::peek;
-  return receive.role == Role::discard ? Operation::discard : Operation::receive;
-}
-
 inline Completion completion_of(const Receive& receive, Operation operation, const MessageHeader& message,
                                 Receives::Share placed) {
   const Buffer& buffer = receive.buffer;
@@ -102,6 +97,15 @@ bool Receives::post(Receive& receive) {
   return true;
 }
 
+Status Receives::watch(PeerIndex peer, const ReceiveOptions& options) {
+  if (peer == kAnySource) return Errc::invalid_argument;
+  Receive* watch = nullptr;
+  if (const Errc refusal = admit(Role::watch, {}, options, true, watch); refusal != Errc::ok) return refusal;
+  watch->pattern = {.source = peer};
+  post(*watch);
+  return {};
+}
+
 Receives::Share Receives::assign(Receive& receive, const MessageHeader& message) {
   SENNIT_ASSERT(receive.accepting && receive.used <= receive.buffer.size);
   const Share share{receive.used, std::min(message.size, receive.buffer.size - receive.used)};
@@ -121,7 +125,7 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
 void Receives::conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim) {
   SENNIT_ASSERT(receive.outstanding != 0);
   const bool finished = --receive.outstanding == 0 && !receive.accepting;
-  Completion completion = completion_of(receive, operation_of(receive), message, placed);
+  Completion completion = completion_of(receive, receive.operation(), message, placed);
   completion.claim = receive.role == Role::receive ? Claim{receive.order} : claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
@@ -166,7 +170,7 @@ bool Receives::withdraw(void* context) {
   if (earliest == nullptr || earliest->role == Role::multi_receive) return false;
   PeerState* source = peer_states_.find(earliest->pattern.source);
   stop_accepting(*earliest);
-  completions_.note_end({true, slot_of(earliest->id)}, {.status = Errc::canceled, .operation = operation_of(*earliest)},
+  completions_.note_end({true, slot_of(earliest->id)}, {.status = Errc::canceled, .operation = earliest->operation()},
                         earliest->pattern.source);
   retire(*earliest);
   if (source) peer_states_.tidy(*source);
@@ -200,7 +204,7 @@ void Receives::stop_accepting(Receive& receive) {
 void Receives::retire(Receive& receive) {
   SENNIT_ASSERT(!receive.accepting && !receive.hook.linked() && receive.outstanding == 0);
   if (receive.ending != Errc::ok) [[unlikely]] {
-    Completion completion = completion_of(receive, operation_of(receive), {.envelope = {receive.pattern.tag}}, {});
+    Completion completion = completion_of(receive, receive.operation(), {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;
     completion.buffer_released = receive.role == Role::multi_receive;
     completions_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);

@@ -13,8 +13,8 @@
 
 namespace sennit::messaging {
 
-/// The life cycle of our receives, peeks and discards: admission, posting, sharing out a buffer, and completion.
-/// A receive is gone once it accepts no more messages and none is on its way into it.
+/// The life cycle of our receives, peeks, discards and watches: admission, posting, sharing out a buffer, and
+/// completion. A receive is gone once it accepts no more messages and none is on its way into it.
 class Receives {
  public:
   /// The part of a receive's buffer that one message gets.
@@ -34,6 +34,8 @@ class Receives {
   Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);
   /// Adds the receive to those that wait for a message. Returns false if it had to be failed for lack of memory.
   bool post(Receive& receive);
+  /// Admits and posts a watch, which ends as an unmatched receive from that peer would.
+  Status watch(PeerIndex peer, const ReceiveOptions& options);
 
   /// Reserves a part of the receive's buffer for a message. `conclude` must follow, now or when its bytes have come.
   Share assign(Receive& receive, const MessageHeader& message);

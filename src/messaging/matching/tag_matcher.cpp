@@ -306,9 +306,11 @@ void TagMatcher::fail_deliveries(PeerState& peer_state, Errc reason) {
 void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   fail_deliveries(peer_state, reason);
   if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());
-  for (Receive* next = peer_state.posted.front(); next != nullptr;) {
-    Receive& receive = *std::exchange(next, next->hook.next);
-    if (reason != Errc::peer_closed || !receive.outlasts_closing) receives_.fail(receive, reason);
+  for (const ReceiveList* list : {&peer_state.posted, &peer_state.watches}) {
+    for (Receive* next = list->front(); next != nullptr;) {
+      Receive& receive = *std::exchange(next, next->hook.next);
+      if (reason != Errc::peer_closed || !receive.outlasts_closing) receives_.fail(receive, reason);
+    }
   }
   drop_messages(peer_state, reason);
 }

@@ -58,7 +58,7 @@ class TagMatcher {
   void eager_part_withdrawn(PeerState& peer_state);
 
   static bool waiting_on(const PeerState& peer_state) {
-    return !peer_state.posted.empty() || MessageReceiver::waiting_on(peer_state);
+    return !peer_state.posted.empty() || !peer_state.watches.empty() || MessageReceiver::waiting_on(peer_state);
   }
   void session_ended(PeerState& peer_state, Errc reason);
   /// As `session_ended`, but unmatched receives that name the peer stay posted for its next session.

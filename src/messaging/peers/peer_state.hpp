@@ -134,7 +134,8 @@ struct PeerState {
   /// Our side of backpressure, while the peer has told us to hold our messages. Otherwise null.
   HeldState* held = nullptr;
 
-  ReceiveList posted;  ///< The posted receives that name this peer as their source, in posting order.
+  ReceiveList posted;   ///< The posted receives that name this peer as their source, in posting order.
+  ReceiveList watches;  ///< They are kept apart from `posted`, so that matching never meets one.
   IntrusiveList<Delivery, &Delivery::hook> deliveries;
   Delivery* eager_delivery = nullptr;  ///< The matched message whose eager part is still arriving, or null.
   UnexpectedMessages unexpected;
@@ -149,10 +150,10 @@ struct PeerState {
     return unexpected.any_of_this_session() || backpressure || incoming || !replies.empty() || arrival.left != 0;
   }
   bool idle() const {
-    return !requests.any() && control_messages.blocks.empty() && posted.empty() && unexpected.unclaimed.empty() &&
-           deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() && replies.empty() && !incoming &&
-           !backpressure && !held && requests.lost_injects == 0 && !aborted && !requests.closing_reported &&
-           !requests.peer_is_closing;
+    return !requests.any() && control_messages.blocks.empty() && posted.empty() && watches.empty() &&
+           unexpected.unclaimed.empty() && deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() &&
+           replies.empty() && !incoming && !backpressure && !held && requests.lost_injects == 0 && !aborted &&
+           !requests.closing_reported && !requests.peer_is_closing;
   }
 };
 

@@ -115,7 +115,10 @@ TEST_P(CEndpoints, AServerClaimsAMessageAnswersItsUnlistedSenderAndHearsItLeave)
   ASSERT_OK(sennit_request_wait_all(requests, 2, both, kPatienceSeconds));
   EXPECT_STREQ(static_cast<char*>(both[1].context), "ok");
 
+  ASSERT_OK(sennit_watch(server, to_client, nullptr));
   sennit_close(std::exchange(client, nullptr));
+  EXPECT_EQ(sennit_next(server, &done, kPatienceSeconds), SENNIT_PEER_CLOSED);
+  EXPECT_EQ(done.operation, SENNIT_WATCH);
   pollfd events{sennit_event_descriptor(server), POLLIN};
   ASSERT_EQ(poll(&events, 1, 60'000), 1);
   sennit_event event;

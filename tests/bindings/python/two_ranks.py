@@ -31,6 +31,17 @@ class Messages(InStep):
         self.assertEqual((done.peer, done.tag, done.size), (other, 0x13, 8_000_000))
         np.testing.assert_array_equal(whole[1000:2_001_000], np.arange(2_000_000))
 
+    def test_a_watch_takes_no_message_and_ends_when_canceled(self):
+        watch = job.watch(other)
+        job.watch(other)  # This one is dropped at once.
+        sent = job.send(other, 0, b"")
+        job.receive(other, 0, bytearray()).wait()
+        sent.wait()
+        self.assertRaises(TimeoutError, watch.wait, 0)
+        self.assertTrue(watch.cancel())
+        self.assertRaises(sennit.Canceled, watch.wait)
+        self.assertFalse(watch.cancel())
+
     def test_a_dropped_request_keeps_its_buffer_until_it_ends(self):
         array = np.full(1_000_000, 7.0)
         alive = weakref.ref(array)

@@ -107,6 +107,7 @@ def ways():
         "receive, one for all wait_fors": poll(in_loop(lambda: asyncio.wait_for(awaited, 0.001))),
         "peek": poll(lambda: job.peek(1, 6).wait()),
         "peek with claim": poll(in_loop(lambda: job.peek(1, 7, claim=True))),
+        "watch": job.watch(1).wait,
         "send, wait": job.send(1, 8, b"").wait,
         "send, await": in_loop(lambda: job.send(1, 8, b"")),
         "send, done": by_done(job.send(1, 8, b"")),

@@ -15,11 +15,11 @@ void expect_endings(const std::string& command, const std::string& reason, int w
 // In shared memory an exit is proved without a witness.
 constexpr const char* kAlone = "SENNIT_INTERFACE=$host SENNIT_PROVIDERS=shm waiting_rank ";
 
-TEST(Waits, InCppEndWhenTheirPeerIsKilled) { expect_endings(kAlone + std::string("c++ killed"), "peer_exited", 14); }
+TEST(Waits, InCppEndWhenTheirPeerIsKilled) { expect_endings(kAlone + std::string("c++ killed"), "peer_exited", 15); }
 TEST(Waits, InCEndWhenTheirPeerIsKilled) { expect_endings(kAlone + std::string("c killed"), "peer_exited", 11); }
 
 TEST(Waits, InCppEndWhenTheirEpochIsRevoked) {
-  expect_endings("sennit run -n 2 -- waiting_rank c++ revoked", "revoked", 22);
+  expect_endings("sennit run -n 2 -- waiting_rank c++ revoked", "revoked", 23);
 }
 
 TEST(Waits, InCEndWhenTheirEpochIsRevoked) {

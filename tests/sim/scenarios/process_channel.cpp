@@ -10,6 +10,8 @@ Status ProcessChannel::post(const collectives::Transfer& transfer) {
   if (transfer.kind == Kind::receive) {
     status = messenger.receive(peer, transfer.tag, transfer.bytes,
                                {.context = transfer.listener, .ignore = transfer.ignore, .label = transfer.label});
+  } else if (transfer.kind == Kind::watch) {
+    status = messenger.watch(peer, {.context = transfer.listener, .label = transfer.label});
   } else if (transfer.kind == Kind::buffered && buffered_sends_to_loss_ != 0 && --buffered_sends_to_loss_ == 0) {
     completed(
         {.context = transfer.listener, .tag = transfer.tag, .size = transfer.bytes.size(), .label = transfer.label});
