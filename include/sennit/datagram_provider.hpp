@@ -90,7 +90,7 @@ class SENNIT_API DatagramLane {
   virtual ~DatagramLane() = default;
 
   /// As the provider's `send`, except that the bytes are not registered, and are read only during the call. Returns
-  /// false if the burst should be offered again. The provider itself has sent on the burst's flow before.
+  /// false if the burst should be offered again. A flow that the provider has yet to use may count as 0.
   virtual bool send(const Burst& burst) = 0;
   /// Takes one of the provider's arrivals, if there is any, and puts its bytes into `space`, which has 64 KiB.
   virtual bool receive(Bytes space, Arrival& arrival) = 0;

@@ -14,6 +14,11 @@ inline void prefetch(const void* address) {
   asm volatile("");  // Else g++ takes a function that only prefetches for one without effect, and drops its calls.
 }
 
+/// The address so many bytes further on, which need lie in no object, and so is only good for prefetching.
+inline const std::byte* offset_address(const std::byte* start, std::size_t bytes) {
+  return reinterpret_cast<const std::byte*>(reinterpret_cast<std::uintptr_t>(start) + bytes);
+}
+
 /// Starts to take a cache line away from other cores, so that a store to it will not stall. Any address will do.
 [[gnu::always_inline]] inline void prefetch_for_write(const void* address) {
 #ifdef __x86_64__
@@ -30,7 +35,7 @@ inline constexpr std::size_t kPrefetchDistance = 4096;
 /// Prefetches the line one page after `at`, even beyond the buffer's end. It is always inlined, or g++ would drop its
 /// calls.
 [[gnu::always_inline]] inline void prefetch_next_page(const std::byte* at) {
-  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(at) + kPrefetchDistance), 0, 2);
+  __builtin_prefetch(offset_address(at, kPrefetchDistance), 0, 2);
 }
 
 /// For a walk through `buffer` that is about to write `step` bytes at `offset`: takes as many lines for writing, a page

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -52,6 +53,14 @@ std::size_t usable_cores() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return 1;
   return std::min<std::size_t>(CPU_COUNT(&allowed), cores_in_control_groups());
+}
+
+bool machine_has_room() {
+  const Uncancelable uncancelable;
+  std::string average;
+  long running = 0;
+  std::istringstream(first_line_of("/proc/loadavg")) >> average >> average >> average >> running;
+  return running != 0 && 3 * running <= 2L * get_nprocs();
 }
 
 long CoreWatch::count_preemptions() {

@@ -14,6 +14,10 @@ std::size_t usable_cores();
 /// The whole cores that the text of a `cpu.max` file allows, or `SIZE_MAX` if it sets no quota.
 std::size_t cores_in_quota(std::string_view text);
 
+/// Whether a third of the machine's cores are idle just now. With fewer, an idle one is likely to be the other hardware
+/// thread of a busy one, which it would slow down by more than it gains. See journal/cost-per-byte.md.
+bool machine_has_room();
+
 /// Tells whether the thread that made it shares its core.
 class CoreWatch {
  public:

@@ -37,6 +37,8 @@ class Crew {
   virtual std::size_t size() { return 1; }
   /// Whether some worker found a core to itself when it last looked.
   virtual bool has_idle_cores(Time /*now*/) { return false; }
+  /// Whether the machine has cores to spare even for work that gains little from each.
+  virtual bool has_spare_cores(Time now) { return has_idle_cores(now); }
   /// How many workers are looking for jobs on a core of their own.
   virtual std::size_t working() const { return 0; }
   /// Has the workers look for jobs in `work`, and wakes some if fewer than `wanted` are awake.

@@ -19,7 +19,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // journal/lanes.md has the measurements.
-constexpr Duration kLongestIdling = 300us;  // A few times what it takes to wake a worker.
+constexpr Duration kLongestIdling = 1ms;  // A lock-step job comes back with its next step within this.
+constexpr Duration kCountPeriod = 20ms;
 constexpr Duration kOfferPeriod = 100us;
 constexpr Duration kShortestRest = 1ms, kLongestRest = 256ms;
 constexpr Duration kTwoJobs = 30us, kLongJob = 50us;
@@ -55,6 +56,14 @@ bool ThreadCrew::has_idle_cores(Time now) {
   if (std::ranges::any_of(workers(), [](const Worker& each) { return each.rests_until.load() == Time{}; })) return true;
   wake(workers().front(), now);  // It will look again.
   return false;
+}
+
+bool ThreadCrew::has_spare_cores(Time now) {
+  if (size() != 1 && now >= counts_again_at_) {
+    counts_again_at_ = now + kCountPeriod;
+    machine_has_room_ = machine_has_room();
+  }
+  return machine_has_room_ && has_idle_cores(now);
 }
 
 void ThreadCrew::call(Work& work, std::size_t wanted, Time now) {
@@ -178,6 +187,8 @@ bool ThreadCrew::work_shift(Worker& worker) {
     }
   }
   --working_;
+  // The caller may just have left a job to us. From now on it sees that it must do them itself.
+  if (has_core && worker.state == State::awake && !exit_has_begun) step_all(worker, now());
   return has_core;
 }
 

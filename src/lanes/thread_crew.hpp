@@ -27,7 +27,8 @@ class ThreadCrew final : public Crew {
 
   std::size_t size() override;
   bool has_idle_cores(Time now) override;
-  std::size_t working() const override { return working_.load(std::memory_order_relaxed); }
+  bool has_spare_cores(Time now) override;
+  std::size_t working() const override { return working_; }
   void call(Work& work, std::size_t wanted, Time now) override;
   void dismiss(Work& work) override;
   void lend_core() override;
@@ -66,6 +67,8 @@ class ThreadCrew final : public Crew {
   std::size_t size_ = 0;  ///< It is 0 until it is first asked for.
   std::unique_ptr<Worker[]> workers_;
   std::size_t next_entry_ = 0;  ///< The entry of `works_` that the next new work replaces.
+  Time counts_again_at_{};      ///< When `machine_has_room_` is out of date.
+  bool machine_has_room_ = false;
   alignas(kApart) std::array<std::atomic<Work*>, 12> works_{};
   std::atomic<std::size_t> working_ = 0;
 };

@@ -31,11 +31,14 @@ void PacketProtection::seal(Bytes to, std::size_t packet_bytes, const wire::Head
                             SendStream& stream, State& state) {
   SENNIT_ASSERT(state.out.overhead_bytes() == overhead_bytes());
   const std::uint64_t number = take_numbers((to.size() + packet_bytes - 1) / packet_bytes, state);
-  state.out.seal(to, packet_bytes, header, number, frame_bytes, [&, offset = header.offset]() mutable {
+  const auto next_piece = [&, offset = header.offset]() mutable {
     const ConstBytes piece = stream.piece_at(offset).bytes;
     offset += piece.size();
     return piece;
-  });
+  };
+  const std::byte* ahead =
+      to.size() > packet_bytes ? stream.record_at(header.offset).next_to_copy(header.offset) : nullptr;
+  state.out.seal(to, packet_bytes, header, number, frame_bytes, next_piece, ahead);
 }
 
 }  // namespace sennit::reliable

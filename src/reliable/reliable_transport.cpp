@@ -112,6 +112,7 @@ class ReliableTransport final : public Transport {
 
   void begin_close() override {
     handshake_.turn_away_newcomers();
+    lane_output_.stop_sharing();
     close_.begin();
     paths_.begin_close();
   }
@@ -294,11 +295,11 @@ class ReliableTransport final : public Transport {
   // Each mechanism refers only to those above it. First come the ones that hold state and call no other.
   PacketProtection protection_{options_.settings.encrypt, options_.job_key, options_.incarnation};
   NetworkEstimates network_{PacketClock(statistics_)};
-  PacketBuilder packet_builder_{provider_, statistics_};
   lanes::Crew no_workers_;
   lanes::Crew& crew_ = options_.crew != nullptr ? *options_.crew : no_workers_;
   lanes::SharedCopies copies_{crew_};
   LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, statistics_};
+  PacketBuilder packet_builder_{provider_, statistics_, &lane_output_};
   SentRecords records_{provider_, packet_builder_, client_, lane_output_, copies_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
   Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),

@@ -10,8 +10,9 @@ Bytes packet_at(Bytes packets, std::size_t packet_bytes, std::size_t index) {
 }
 
 /// The packets that are full, which are all or all but the last.
-PacketRun full_packets(Bytes packets, std::size_t packet_bytes, std::size_t count) {
-  return {packets.data(), packet_bytes, count * packet_bytes == packets.size() ? count : count - 1};
+PacketRun full_packets(Bytes packets, std::size_t packet_bytes, std::size_t count, const std::byte* ahead) {
+  return {packets.data(), packet_bytes, count * packet_bytes == packets.size() ? count : count - 1, packet_bytes,
+          ahead};
 }
 
 }  // namespace
@@ -21,9 +22,9 @@ BurstCodec::BurstCodec(const Secret& job_key, const KeyName& name)
       key_id_(mix(name.sender_nonce + mix(name.receiver_nonce + mix(name.sender_incarnation))) | 1) {}
 
 void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
-                         std::span<const std::byte* const> bodies) const {
+                         std::span<const std::byte* const> bodies, const std::byte* ahead) const {
   if (key_) {
-    const PacketRun run = full_packets(packets, packet_bytes, bodies.size());
+    const PacketRun run = full_packets(packets, packet_bytes, bodies.size(), ahead);
     if (run.count != 0) key_.seal(run, number, bodies.first(run.count));
     if (run.count != bodies.size())
       key_.seal(packet_at(packets, packet_bytes, run.count), number + run.count, bodies.back());
@@ -41,9 +42,10 @@ void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t 
   }
 }
 
-std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::size_t count) const {
+std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::size_t count,
+                                 const std::byte* ahead) const {
   std::array<bool, Opened::kMostPackets> authentic{};
-  const PacketRun run = full_packets(packets, packet_bytes, count);
+  const PacketRun run = full_packets(packets, packet_bytes, count, ahead);
   if (key_ && run.count != 0) key_.open(run, authentic);
   if (key_ && run.count != count) authentic[run.count] = key_.open(packet_at(packets, packet_bytes, run.count));
   std::uint64_t damaged = 0;
@@ -54,7 +56,7 @@ std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::s
   return damaged;
 }
 
-[[gnu::flatten]] Opened BurstCodec::open(Bytes packets, std::size_t packet_bytes) const {
+[[gnu::flatten]] Opened BurstCodec::open(Bytes packets, std::size_t packet_bytes, const std::byte* ahead) const {
   Opened opened{.bytes = {}, .count = 1, .key_id = key_id_};
   Header next = packets.size() >= Header::kBytes ? read_header(packets, 0) : Header{};
   for (; opened.count < Opened::kMostPackets && opened.count * packet_bytes < packets.size(); ++opened.count) {
@@ -72,7 +74,7 @@ std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::s
   }
   packets = packets.first(std::min(packets.size(), opened.count * packet_bytes));
   opened.bytes = packets;
-  opened.damaged = verify(packets, packet_bytes, opened.count);
+  opened.damaged = verify(packets, packet_bytes, opened.count, ahead);
   opened.continuing &= ~(opened.damaged | opened.damaged << 1);
   return opened;
 }

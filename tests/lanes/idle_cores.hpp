@@ -4,8 +4,8 @@
 
 namespace sennit::test {
 
-/// While one of these exists, no thread learns that it was preempted. So workers work, however busy the cores are, and
-/// lose them at any instruction.
+/// While one of these exists, no thread learns that it was preempted, and the machine seems huge. So workers work,
+/// however busy the cores are, and lose them at any instruction.
 class CoresSeemIdle {
  public:
   CoresSeemIdle() { pretends = true; }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <deque>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -113,6 +114,26 @@ class Lanes : public testing::TestWithParam<Case> {
     target.forbid();
   }
 
+  /// Sends each of the others a few messages, none large enough to be spread, and takes the buffer away at their end.
+  static void scatter(Node& one, std::deque<Node>& others, std::uint64_t seed) {
+    constexpr std::array<std::size_t, 4> kSizes{200'000, 90, 30'001, 120'007};
+    const Buffer data = pattern(kBytes, seed);
+    const Guarded sent(data), received;
+    std::size_t at = 0;
+    for (const std::size_t size : kSizes) {
+      for (Node& other : others) {
+        other.endpoint.receive(kAnyPeer, 1, received.bytes().subspan(at, size)).check();
+        one.endpoint.send(one.peers.insert(other.endpoint.address()), 1, sent.bytes().subspan(at, size), {.more = true})
+            .check();
+        at += size;
+      }
+    }
+    one.finish(kSizes.size() * others.size());
+    sent.forbid();
+    for (Node& other : others) other.finish(kSizes.size());
+    EXPECT_EQ(std::memcmp(received.bytes().data(), data.data(), at), 0);
+  }
+
   const CoresSeemIdle idle_;
   Settings settings_ = private_settings("stalling");
 };
@@ -153,6 +174,25 @@ TEST_P(Lanes, WorkersThatAreStuckHoldUpNeitherTransfersNorErrors) {
   source.forbid();
   released = true;
   released.notify_all();
+}
+
+TEST_P(Lanes, AWorkerSendsTheTurnsOfManyPeersAndHoldsUpNoneWhenItIsStuck) {
+  if (!has_workers()) GTEST_SKIP() << "there are no workers";
+  std::atomic<bool> sticks = false, is_stuck = false;
+  Node one(settings_, {}, Stalling::with([&] { is_stuck = sticks.load(), sticks.wait(true); }));
+  std::deque<Node> others;
+  for (int count = 0; count < 4; ++count) others.emplace_back(settings_, EndpointOptions{}, Stalling::with([] {}));
+  std::uint64_t round = 0;
+  const auto scatter_until = [&](const auto& done) {
+    for (const Time end = now() + kPatience; !done() && now() < end;) scatter(one, others, ++round);
+    EXPECT_TRUE(done());
+  };
+  scatter_until([&] { return round > 2 && one.endpoint.statistics().bytes_by_workers != 0; });
+  sticks = true;
+  scatter_until([&] { return is_stuck.load(); });
+  scatter(one, others, 0);
+  sticks = false;
+  sticks.notify_all();
 }
 
 TEST_P(Lanes, NoBufferIsTouchedAfterItsEndpointIsAborted) {

@@ -75,7 +75,8 @@ bool BurstSender::send_lone_packet(const Burst& burst) {
     if (done == 0 && errno == ENOBUFS) {
       if (device_queue_.refused(now())) return accepted;
       note_send_error(socket_.address(), first.to, ENOBUFS);
-    } else if (done == 0 && first.flow == 0 && role_ == Role::main) {
+    } else if (done == 0 && first.flow == 0) {
+      if (role_ == Role::lane) return accepted;
       break;
     }
     device_queue_.accepted();

@@ -15,8 +15,7 @@ namespace sennit::udp {
 /// GSO), or here if the kernel refuses. The measurements are in journal/kernel-udp.md.
 class BurstSender {
  public:
-  /// A socket may have any number of senders on lanes, beside its main one. They open no sockets, and lose a burst for
-  /// which a socket's buffer has no room.
+  /// A socket may have any number of senders on lanes, beside its main one. They open no sockets.
   enum class Role : bool { main, lane };
 
   explicit BurstSender(const Socket& socket, Role role = Role::main);

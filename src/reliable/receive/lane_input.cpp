@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestGap = 500us;  // Several times what a burst takes to send without offload.
 constexpr Duration kLongestLull = 1ms;
 constexpr Duration kPauseAfterEmptyRead = 3us;  // Each read takes a lock that the kernel needs to deliver.
-constexpr std::size_t kSliceBytes = 256 << 10;
+constexpr std::size_t kSliceBytes = 1 << 20;
 // Lanes overtake each other by whole bursts. So where packets are being lost, a gap of so few is not waited for.
 constexpr std::size_t kFewPackets = 2;
 
@@ -93,10 +93,12 @@ wire::Opened LaneInput::open_arrival(const Slot& slot) {
   const Bytes first = arrival.bytes.first(
       arrival.packet_bytes != 0 ? std::min(arrival.packet_bytes, arrival.bytes.size()) : arrival.bytes.size());
   if (arrival.bounced || first.size() < wire::Header::kBytes || !wire::belongs_to_session(first)) return {};
-  const wire::Header header = wire::read_header(first, 0);
+  const wire::Header header = wire::read_header(first, slot.place.offset);
   const auto known = std::ranges::find(slot.codecs, header.session_id, &SessionCodec::session_id);
   if (known == slot.codecs.end() || header.session_id == 0 || header.has_hello) return {};
-  return known->codec.open(arrival.bytes, first.size());
+  const std::uint64_t further = header.offset - slot.place.offset;
+  const bool is_placed = header.session_id == slot.place.session_id && further < slot.place.room.size();
+  return known->codec.open(arrival.bytes, first.size(), is_placed ? &slot.place.room[further] : nullptr);
 }
 
 std::optional<Duration> LaneInput::receive(Time now) {
@@ -128,6 +130,8 @@ std::optional<Duration> LaneInput::receive(Time now) {
     break;
   }
   const bool took = !taken_.empty();
+  // The workers come to their copies when they have finished what they are reading, which is time enough for one read.
+  if (took && workers_may_hold_ && crew_.working() != 0) read(lanes_.front());
   slice.reset();
   notice_bulk(now);
   gap_ends_at_ = waiting_.empty() ? kNever : took ? now : oldest_wait() + kLongestGap;
@@ -210,6 +214,7 @@ void LaneInput::set_taken_free() {
   copies_.join();
   for (const Collected& taken : taken_) {
     lanes_[taken.lane].slots[taken.slot].codecs = codecs_;
+    lanes_[taken.lane].slots[taken.slot].place = input_.last_place;
     lanes_[taken.lane].states[taken.slot].store(State::free, std::memory_order_release);
   }
   taken_.clear();

@@ -65,7 +65,8 @@ class LaneInput final : public lanes::Work {
   struct Slot {
     Arrival arrival;
     wire::Opened opened;
-    Codecs codecs;  ///< Those of the sessions that had last sent by lanes when the slot was set free.
+    Codecs codecs;             ///< Those of the sessions that had last sent by lanes when the slot was set free.
+    PacketInput::Place place;  ///< As it was then.
   };
   struct alignas(lanes::kApart) Lane {
     std::array<std::atomic<State>, kSlotsInLane> states{};

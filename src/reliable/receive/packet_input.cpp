@@ -1,5 +1,7 @@
 #include "reliable/receive/packet_input.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace sennit::reliable {
 
 PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
@@ -13,7 +15,7 @@ PacketInput::Run::Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now)
 std::size_t PacketInput::Run::take(Bytes packets, std::size_t packet_bytes, const wire::Opened& known) {
   const wire::BurstCodec& codec = active_.protection.in;
   const bool is_known = known.bytes.data() == packets.data() && known.key_id == codec.key_id();
-  const wire::Opened opened = is_known ? known : codec.open(packets, packet_bytes);
+  const wire::Opened opened = is_known ? known : open(packets, packet_bytes);
   for (std::size_t index = 0; index < opened.count && active_.session->usable(); ++index) {
     const ConstBytes rest = opened.bytes.subspan(index * packet_bytes);
     const ConstBytes packet = rest.first(std::min(packet_bytes, rest.size()));
@@ -26,6 +28,17 @@ std::size_t PacketInput::Run::take(Bytes packets, std::size_t packet_bytes, cons
     }
   }
   return opened.count;
+}
+
+// The bytes' place is prefetched while the cipher works. A few packets are opened first, to learn where that is.
+wire::Opened PacketInput::Run::open(Bytes packets, std::size_t packet_bytes) const {
+  const wire::BurstCodec& codec = active_.protection.in;
+  constexpr std::size_t kGroup = 4;  // What the widest cipher takes at once.
+  if (codec.key_id() == 0 || packets.size() < 2 * kGroup * packet_bytes) return codec.open(packets, packet_bytes);
+  const ConstBytes room = reader_.room_ahead();
+  const std::size_t count = (room.size() / packet_bytes / kGroup + 1) * kGroup;
+  const std::byte* ahead = room.size() > kPrefetchDistance ? &room[kPrefetchDistance] : nullptr;
+  return codec.open(packets.first(std::min(packets.size(), count * packet_bytes)), packet_bytes, ahead);
 }
 
 bool PacketInput::Run::take_intact(ConstBytes packet) {
@@ -60,6 +73,7 @@ std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_
     done += std::max<std::size_t>(left_to_lane, 1);
   }
   Reassembly& reassembly = active_.in.reassembly;
+  if (active_.in.spread) rx_.last_place = {active_.ids.incoming, reassembly.in_order() + bytes, reader_.room_ahead()};
   if (wire::wraps({reassembly.in_order(), reassembly.in_order() + bytes})) ++rx_.statistics_.offset_wraps;
   reassembly.pass(bytes);
   sample_.new_bytes += bytes;

@@ -49,6 +49,13 @@ class PacketInput {
   FromLane from_lane;
   /// The session whose peer has last been seen to send by lanes, until `LaneInput` resets it to 0.
   std::uint64_t spread_session = 0;
+  /// Where such a session's stream was last landing, from an offset on. It is only good for prefetching.
+  struct Place {
+    std::uint64_t session_id = 0;
+    wire::Offset offset = 0;
+    ConstBytes room;
+  };
+  Place last_place;
 
  private:
   TransportClient& client_;
@@ -82,6 +89,7 @@ class PacketInput::Run {
   void finish();
 
  private:
+  wire::Opened open(Bytes packets, std::size_t packet_bytes) const;
   /// Learns what the packet shows of the peer's clock, and returns whether it is young enough to be taken in.
   bool is_recent(const wire::SessionPacket& packet);
   void refuse_old(const wire::Header& header);

@@ -37,6 +37,11 @@ class RecordReader {
   /// Takes as many of the train's pieces as continue the present landing, and leaves their copy to `lane`. Returns how
   /// many, which may be none.
   std::size_t read_on_lane(lanes::Copy train, std::size_t lane);
+  /// The room that is left of the present landing, as far as it is known.
+  ConstBytes room_ahead() const {
+    return filled_ != 0 && landing_.data != nullptr ? ConstBytes(landing_.data, landing_.size).subspan(filled_)
+                                                    : ConstBytes{};
+  }
   void finish();
   /// Tells the client that the rest of the current record's payload is filler.
   void lose_payload() {

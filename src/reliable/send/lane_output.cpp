@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "providers/burst_cutter.hpp"
 #include "reliable/loss/loss_detector.hpp"
 
 namespace sennit::reliable {
@@ -9,16 +10,38 @@ namespace {
 
 // Without workers, lanes gain only their flows. Those must be tried first, which costs as much as 200 KB of data.
 constexpr std::uint64_t kTimesMoreWithoutWorkers = 8;
+constexpr std::size_t kLeastTurnToWakeFor = 8 << 10;
+constexpr Duration kSharingAfterTurn = std::chrono::milliseconds(1);
 constexpr Duration kLookPeriod = std::chrono::microseconds(200);
 // Loss recovery has long since repeated a burst that has waited so long for room.
 constexpr Duration kLongestRefusal = std::chrono::milliseconds(20);
+// A turn that takes so long has met a full device or a stuck worker. The caller then does better alone.
+constexpr Duration kLongestTurn = std::chrono::milliseconds(2), kRestAfterLateTurn = 50 * kLongestTurn;
+
+constexpr std::uint64_t bit_of(std::size_t index) { return std::uint64_t{1} << index; }
+
+/// The first of the set bits from `start` on, in a circle. There must be one.
+std::size_t first_from(std::uint64_t bits, int start) {
+  return (start + std::countr_zero(std::rotr(bits, start))) % 64;
+}
 
 }  // namespace
+
+bool LaneBurst::gather(SendStream& stream) {
+  ahead = stream.record_at(header.offset).next_to_copy(header.offset);
+  std::size_t done = 0;
+  for (ConstBytes& piece : pieces) {
+    piece = stream.piece_at(header.offset + done).bytes;
+    done += piece.size();
+    if (done >= bytes) return true;
+  }
+  return false;
+}
 
 bool LaneOutput::has_use(std::uint64_t backlog, Time now) {
   if (!provider_has_lanes_ || (backlog < kTimesMoreWithoutWorkers * least_bytes_ && !crew_.has_idle_cores(now)))
     return false;
-  return ring_size_ != 0 || open();
+  return ring_ || open();
 }
 
 bool LaneOutput::open() {
@@ -27,68 +50,147 @@ bool LaneOutput::open() {
     lanes[index].socket = provider_.open_lane(index);
     if (!lanes[index].socket) return provider_has_lanes_ = false;
   }
-  const std::size_t ring_size = std::bit_ceil(4 * lanes.size() + kBurstsInTurn);
-  jobs_ = std::make_unique<Job[]>(ring_size);
-  records_.resize(ring_size);
+  ring_ = std::make_unique<Ring>();
   lanes_ = std::move(lanes);
-  ring_size_ = ring_size;
   return true;
 }
 
 // While the caller sends one burst, each worker may finish one and begin the next.
-std::size_t LaneOutput::bursts_wanted(Time now) {
+std::size_t LaneOutput::bursts_wanted(const Address& to, Time now) {
   const std::size_t working = crew_.working();
-  if (waiting() > 2 * working) return 0;
+  if (waiting() > 2 * working || last_turn_for(to)) return 0;
   // A few bursts are enough to call workers for, and the caller may have to send them all.
   return working != 0 ? kBurstsInTurn : crew_.has_idle_cores(now) ? kBurstsInTurn / lanes::kStretch : 1;
 }
 
-bool LaneOutput::add(const LaneBurst& burst, const SentRecord& record) {
-  if (waiting() >= ring_size_) return false;
-  const std::size_t index = added_.load(std::memory_order_relaxed) % ring_size_;
-  Job& job = jobs_[index];
-  withdraw(job);
+std::size_t LaneOutput::prepare(const LaneBurst& burst, SentRecord* record, bool is_spread) {
+  const std::size_t index = first_from(~busy_.load(), oldest_.load(std::memory_order_relaxed));
+  oldest_.store(static_cast<int>((index + 1) % kJobs), std::memory_order_relaxed);
+  busy_ |= bit_of(index);
+  turns_ &= ~bit_of(index);
+  last_turns_ &= turns_;
+  if (record != nullptr) record->on_lanes = true;
+  ring_->notes[index] = {record, burst.route.to, time_};
+  Job& job = ring_->jobs[index];
   job.burst = burst;
-  records_[index] = &record;
-  job.state.store(State::waiting, std::memory_order_release);
-  added_.fetch_add(1, std::memory_order_release);
+  job.is_spread = is_spread;
+  job.finished.clear();
+  job.follower.store(kNobody, std::memory_order_relaxed);
+  job.state.store(State::waiting, std::memory_order_relaxed);
   idle_ = false;
-  return true;
+  return index;
+}
+
+// One worker gains as much as three, since the caller then has about as much left to do.
+void LaneOutput::note_turn(std::size_t bytes, std::size_t peers_waiting, Time now) {
+  if (peers_waiting < 2 || bytes < kLeastTurnToWakeFor || now < rests_until_ || !provider_has_lanes_) return;
+  if (!crew_.has_spare_cores(now) || (!ring_ && !open())) return;
+  shares_until_ = now + kSharingAfterTurn;
+  crew_.call(*this, 1, now);
+}
+
+bool LaneOutput::begin_sharing(Time now) {
+  time_ = now;
+  return now >= rests_until_ && crew_.working() != 0;
+}
+
+void LaneOutput::begin_turn(const LaneBurst& burst, SentRecord& record) {
+  open_turn_ = prepare(burst, &record, false);
+  turns_ |= bit_of(*open_turn_);
+}
+
+void LaneOutput::end_turn() {
+  if (open_turn_) publish_turn(*std::exchange(open_turn_, std::nullopt));
+}
+
+void LaneOutput::publish_turn(std::size_t index) {
+  const std::optional<std::size_t> last = last_turn_for(ring_->notes[index].to);
+  if (last) last_turns_ &= ~bit_of(*last);
+  turns_ |= bit_of(index);
+  last_turns_ |= bit_of(index);
+  std::uint8_t nobody = kNobody;
+  if (!last || !ring_->jobs[*last].follower.compare_exchange_strong(nobody, index)) ready_ |= bit_of(index);
+}
+
+std::optional<std::size_t> LaneOutput::last_turn_for(const Address& to) const {
+  for (Mask left = last_turns_; left != 0; left &= left - 1) {
+    const int index = std::countr_zero(left);
+    if (ring_->notes[index].to == to && (busy_ & bit_of(index)) != 0) return index;
+  }
+  return std::nullopt;
+}
+
+std::size_t LaneOutput::send_behind_turns(std::span<const Burst> bursts) {
+  std::size_t taken = 0;
+  for (; taken < bursts.size(); ++taken) {
+    const Burst& burst = bursts[taken];
+    if (open_turn_) {
+      const LaneBurst& begun = ring_->jobs[*open_turn_].burst;
+      const std::size_t full = begun.bytes / (begun.route.packet_bytes - begun.codec.overhead_bytes());
+      if (size_bytes(burst) > (packets_in_burst(limits_, burst.packet_bytes) - full) * burst.packet_bytes) end_turn();
+    }
+    const bool is_for_lane = (shares_ && busy() < kMostTurns / 2 + 1) || last_turn_for(burst.to);
+    // The packet builder would take a burst that is not the device's for one that the device has finished.
+    if (!open_turn_ && (!is_for_lane || !has_free_job() || provider_.unfinished_sends() != 0)) {
+      if (provider_.send({&burst, 1}) == 0) break;
+      continue;
+    }
+    if (!open_turn_) open_turn_ = prepare({.route = burst}, nullptr, false);
+    std::vector<std::byte>& finished = ring_->jobs[*open_turn_].finished;
+    for (const BurstPiece& piece : burst.pieces)
+      finished.insert(finished.end(), piece.bytes.begin(), piece.bytes.end());
+    end_turn();
+  }
+  return taken;
+}
+
+void LaneOutput::give_up_late_turns(Time now) {
+  for (Mask left = turns_; left != 0; left &= left - 1) {
+    if (now - ring_->notes[std::countr_zero(left)].added_at > kLongestTurn)
+      rests_until_ = std::max(rests_until_, now + kRestAfterLateTurn);
+  }
+  if (now >= rests_until_) return;
+  for (last_turns_ = 0; turns_ != 0; turns_ &= turns_ - 1) release_follower(ring_->jobs[std::countr_zero(turns_)]);
 }
 
 void LaneOutput::withdraw(Job& job) {
   State state = job.state;
-  if (state == State::free || (state == State::waiting && job.state.compare_exchange_strong(state, State::free)))
+  if (state == State::past || (state == State::waiting && job.state.compare_exchange_strong(state, State::past)))
     return;
-  crew_.await([&] { return job.state == State::free; });
+  crew_.await([&] { return job.state == State::past; });
 }
 
 void LaneOutput::withdraw(const SentRecord& record) {
-  for (std::size_t index = 0; index < ring_size_; ++index) {
-    if (records_[index] != &record) continue;
-    withdraw(jobs_[index]);
-    records_[index] = nullptr;
+  for (Mask left = busy_; left != 0; left &= left - 1) {
+    if (const int index = std::countr_zero(left); ring_->notes[index].record == &record) withdraw(ring_->jobs[index]);
   }
 }
 
 void LaneOutput::withdraw_all() {
-  for (std::size_t index = 0; index < ring_size_; ++index) withdraw(jobs_[index]);
+  for (Mask left = busy_; left != 0; left &= left - 1) withdraw(ring_->jobs[std::countr_zero(left)]);
 }
 
 bool LaneOutput::help(Time now) {
   Lane& lane = lanes_.front();
-  now = crew_.time(now);
-  if (!send(lane, now)) return false;
+  time_ = now = crew_.time(now);
+  turns_ &= busy_;
+  last_turns_ &= turns_;
   // The peer would soon take the burst of a worker that has lost its core for lost, and the loss for congestion.
-  if (now - looked_at_ > kLookPeriod) {
+  const bool looks = now - looked_at_ > kLookPeriod;
+  if (looks) give_up_late_turns(now);
+  if (!send(lane, now)) return false;
+  if (looks) {
     crew_.lend_core();
     looked_at_ = now;
   }
-  if (const std::size_t bursts = waiting(); bursts > 1) crew_.call(*this, bursts - 1, now);
-  const bool has_room = !build_next(lane, crew_.time(now)) || send(lane, now);
+  const std::size_t bursts = waiting();
+  if (bursts > 1 && turns_ == 0) crew_.call(*this, bursts - 1, now);
+  // The caller has arrivals to read, so it leaves turns to the workers while they keep up.
+  const bool leaves = turns_ != 0 && bursts <= crew_.working() && !looks;
+  const bool has_room = leaves || !build_next(lane, crew_.time(now)) || send(lane, now);
   if (bytes_by_workers_.load(std::memory_order_relaxed) != 0)
     statistics_.bytes_by_workers += bytes_by_workers_.exchange(0, std::memory_order_relaxed);
-  idle_ = has_room && waiting() == 0;
+  idle_ = has_room && (turns_ & busy_) == 0 && waiting() == 0;
   return has_room;
 }
 
@@ -101,42 +203,56 @@ bool LaneOutput::step(std::size_t lane_number, Time now) {
   return send(lane, now);
 }
 
+void LaneOutput::release_follower(Job& job) {
+  if (const std::uint8_t follower = job.follower.exchange(kTooLate); follower < kJobs) ready_ |= bit_of(follower);
+}
+
+void LaneOutput::finish(std::size_t index) {
+  release_follower(ring_->jobs[index]);
+  busy_ &= ~bit_of(index);
+}
+
 bool LaneOutput::build_next(Lane& lane, Time now) {
-  for (std::size_t number = claimed_; number != added_.load(std::memory_order_acquire);) {
-    if (!claimed_.compare_exchange_weak(number, number + 1)) continue;
-    Job& job = jobs_[number++ % ring_size_];
-    if (State waiting = State::waiting; !job.state.compare_exchange_strong(waiting, State::claimed)) continue;
-    const auto set_free = [](Job* done) { done->state.store(State::free, std::memory_order_release); };
-    const std::unique_ptr<Job, decltype(set_free)> claim(&job);
-    const paths::Departure& departure = job.burst.departure;
-    lane.built = {{lane.staging.get(), build(lane, job.burst, now)}};
-    lane.burst = {departure.to,   {&lane.built, 1},  job.burst.packet_bytes,
-                  departure.flow, departure.adapter, departure.ecn};
+  for (Mask ready; (ready = ready_.load(std::memory_order_relaxed)) != 0;) {
+    lane.job = first_from(ready, oldest_.load(std::memory_order_relaxed));
+    if ((ready_.fetch_and(~bit_of(lane.job)) & bit_of(lane.job)) == 0) continue;
+    Job& job = ring_->jobs[lane.job];
+    const auto end_claim = [&](Job* claimed) {
+      claimed->state.store(State::past, std::memory_order_release);
+      if (lane.built.bytes.empty()) finish(lane.job);
+    };
+    const std::unique_ptr<Job, decltype(end_claim)> claim(&job, end_claim);
+    if (State waiting = State::waiting; !job.state.compare_exchange_strong(waiting, State::building)) continue;
+    lane.built = {{lane.staging.get(), build(lane, job, now)}};
+    lane.burst = job.burst.route;
+    lane.burst.pieces = {&lane.built, 1};
     lane.built_at = now;
     return true;
   }
   return false;
 }
 
-std::size_t LaneOutput::build(Lane& lane, const LaneBurst& burst, Time now) {
+std::size_t LaneOutput::build(Lane& lane, const Job& job, Time now) {
+  const LaneBurst& burst = job.burst;
   wire::Header header = burst.header;
   // The lowest bits may name the adapter.
   const wire::Timestamp late = std::max(wire::timestamp_of(now), header.timestamp) - header.timestamp;
-  header.timestamp += late - late % LossDetector::kLanes;
+  if (job.is_spread) header.timestamp += late - late % LossDetector::kLanes;
 
-  const std::size_t bytes = burst.head_size + burst.payload.size(), overhead = burst.codec.overhead_bytes();
-  const std::size_t packets = (bytes - 1) / (burst.packet_bytes - overhead) + 1;
-  const Bytes to(lane.staging.get(), bytes + packets * overhead);
-  ConstBytes head(burst.head.data(), burst.head_size);
-  burst.codec.seal(to, burst.packet_bytes, header, burst.first_number, 0,
-                   [&] { return head.empty() ? burst.payload : std::exchange(head, {}); });
-  return to.size();
+  const std::size_t overhead = burst.codec.overhead_bytes(), payload = burst.route.packet_bytes - overhead;
+  const Bytes to(lane.staging.get(), burst.bytes + (burst.bytes + payload - 1) / payload * overhead);
+  const auto next_piece = [piece = burst.pieces.begin()]() mutable { return *piece++; };
+  if (!to.empty())
+    burst.codec.seal(to, burst.route.packet_bytes, header, burst.first_number, 0, next_piece, burst.ahead);
+  if (!job.finished.empty()) std::memcpy(to.data() + to.size(), job.finished.data(), job.finished.size());
+  return to.size() + job.finished.size();
 }
 
 bool LaneOutput::send(Lane& lane, Time now) {
   if (lane.built.bytes.empty()) return true;
   if (now - lane.built_at < kLongestRefusal && !lane.socket->send(lane.burst)) return false;
   lane.built = {};
+  finish(lane.job);
   return true;
 }
 

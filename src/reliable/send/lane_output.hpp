@@ -1,14 +1,19 @@
 // The bursts that wait for a lane to build and send them.
 //
 // The caller pulls the records, chooses each burst's path and notes it as sent. What is left is the work for each
-// byte: to copy, to checksum or encrypt, and the system call. Lanes claim bursts in order, and give each the time at
-// which it really leaves. To the protocol, a lane that is slow or stuck is a network that delays or loses a burst.
+// byte: to copy, to checksum or encrypt, and the system call. To the protocol, a lane that is slow or stuck is a
+// network that delays or loses a burst. Lanes claim the oldest first, and there are two kinds:
+//
+// - The bursts of one large transfer are *spread*. They may overtake each other, and bear the time at which they leave.
+// - While several peers have bulk waiting, whole *turns* are handed over. Those for one address leave in order, and so
+//   does whatever else is sent there meanwhile. So the peer sees no difference.
 //
 // Invariant: a lane reads a payload only while it builds the burst, never in a system call, and not after `withdraw`.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -21,24 +26,26 @@
 
 namespace sennit::reliable {
 
-/// Consecutive bytes of one record, to be cut into packets. Only the last of those may be short.
+/// Consecutive bytes of a stream, to be cut into packets. Only the last of those may be short.
 struct LaneBurst {
-  paths::Departure departure;
-  std::size_t packet_bytes = 0;
-  wire::Header header;  ///< That of the first packet. Its timestamp is the earliest that the burst may bear.
-  std::size_t head_size = 0;
-  decltype(SentRecord::head) head{};  ///< The record's head, if the burst begins with that.
-  ConstBytes payload{};
+  Burst route{};        ///< It has no pieces yet.
+  wire::Header header;  ///< That of the first packet.
+  std::size_t bytes = 0;
+  std::array<ConstBytes, 16> pieces{};
+  const std::byte* ahead = nullptr;  ///< As in `wire::PacketRun`.
   wire::BurstCodec codec{};
   std::uint64_t first_number = 0;
+
+  /// Names the stream's bytes from the header's offset on. Returns false if they are in too many pieces.
+  bool gather(SendStream& stream);
 };
 
 class LaneOutput final : public lanes::Work {
  public:
-  /// A turn on lanes pulls one record of up to so many bursts.
+  /// A turn that is spread pulls one record of up to so many bursts.
   static constexpr std::size_t kBurstsInTurn = Snapshots::kMostBursts;
 
-  /// `least_bytes` is the backlog from which workers pay.
+  /// `least_bytes` is the backlog from which it pays to spread it.
   LaneOutput(DatagramProvider& provider, lanes::Crew& crew, std::size_t least_bytes, Statistics& statistics)
       : provider_(provider), crew_(crew), least_bytes_(least_bytes), statistics_(statistics) {}
   ~LaneOutput() override { close(); }
@@ -49,13 +56,33 @@ class LaneOutput final : public lanes::Work {
     lanes_.clear();
   }
 
-  /// Whether so large a backlog for one peer should go by lanes.
+  /// Whether so large a backlog for one peer should be spread.
   bool suits(std::uint64_t backlog, Time now) { return backlog >= least_bytes_ && has_use(backlog, now); }
-  /// How many bursts a turn should add. It is 0 while enough are waiting.
-  std::size_t bursts_wanted(Time now);
-  /// Adds a burst with bytes of this record. Returns false if there is no room until lanes have sent some.
-  bool add(const LaneBurst& burst, const SentRecord& record);
-  /// Once this returns, no lane reads the record's payload. Its bursts that nobody has begun are lost.
+  /// How many bursts a turn should spread. It is 0 while enough are waiting, or earlier turns for the address are.
+  std::size_t bursts_wanted(const Address& to, Time now);
+  /// Adds a burst that begins in this record. It needs `has_free_job`.
+  void spread(const LaneBurst& burst, SentRecord& record) { ready_ |= Mask{1} << prepare(burst, &record, true); }
+  bool has_free_job() const { return busy() < kJobs; }
+
+  /// Call after a turn of so many bytes, while other peers wait for theirs. Wakes a worker if that is worth it.
+  void note_turn(std::size_t bytes, std::size_t peers_waiting, Time now);
+  /// Turns are handed over only between these two calls, and `help` must follow.
+  void begin_slice(Time now) { shares_ = now < shares_until_ && begin_sharing(now); }
+  void end_slice() { shares_ = false; }
+  /// Call when the endpoint begins to close, since its last packets must not be left to a lane.
+  void stop_sharing() { rests_until_ = kNever; }
+  bool takes_turns() const { return shares_ && has_free_job(); }
+  bool has_enough_turns() const { return shares_ && busy() > kMostTurns; }
+  /// Adds the full packets of a turn, which begin in this record. It needs `takes_turns`. The first burst that `send`
+  /// gets before `end_turn` is the rest of that turn, and shares their system call.
+  void begin_turn(const LaneBurst& burst, SentRecord& record);
+  void end_turn();
+  /// As the provider's `send`, but a burst stays behind the turns for its address, and may be left to a worker.
+  std::size_t send(std::span<const Burst> bursts) {
+    return turns_ == 0 && !shares_ ? provider_.send(bursts) : send_behind_turns(bursts);
+  }
+
+  /// Once this returns, no lane reads the record. The bursts that begin in it, and that nobody has begun, are lost.
   void withdraw(const SentRecord& record);
   void withdraw_all();
 
@@ -71,10 +98,28 @@ class LaneOutput final : public lanes::Work {
   bool step(std::size_t lane, Time now) override;
 
  private:
-  enum class State : std::uint8_t { free, waiting, claimed };
+  using Mask = std::uint64_t;  ///< One bit for each job.
+  static constexpr std::size_t kJobs = 64;
+  static constexpr std::size_t kMostTurns = 6;
+  static constexpr std::uint8_t kNobody = 254, kTooLate = 255;
+
+  enum class State : std::uint8_t { waiting, building, past };
   struct alignas(lanes::kApart) Job {
-    std::atomic<State> state = State::free;
+    std::atomic<State> state = State::past;
+    std::atomic<std::uint8_t> follower = kTooLate;  ///< The job that becomes ready when this one has left.
+    bool is_spread = false;
+    std::vector<std::byte> finished;  ///< Packets that the caller has built, and that end the burst.
     LaneBurst burst;
+  };
+  /// What only the caller knows of a job.
+  struct Note {
+    const SentRecord* record = nullptr;
+    Address to;
+    Time added_at{};
+  };
+  struct Ring {
+    std::array<Job, kJobs> jobs;
+    std::array<Note, kJobs> notes;
   };
   struct alignas(lanes::kApart) Lane {
     std::unique_ptr<DatagramLane> socket;
@@ -82,34 +127,52 @@ class LaneOutput final : public lanes::Work {
     BurstPiece built{};  ///< The packets in `staging` that have yet to be sent, or none.
     Burst burst{};
     Time built_at{};
+    std::size_t job = 0;
   };
 
   bool has_use(std::uint64_t backlog, Time now);
   bool open();
-  std::size_t waiting() const { return added_.load(std::memory_order_relaxed) - claimed_; }
+  bool begin_sharing(Time now);
+  std::size_t waiting() const { return std::popcount(ready_.load(std::memory_order_relaxed)); }
+  std::size_t busy() const { return std::popcount(busy_.load(std::memory_order_relaxed)); }
+  /// Fills in a free job, and returns its index. No lane sees it yet.
+  std::size_t prepare(const LaneBurst& burst, SentRecord* record, bool is_spread);
+  void publish_turn(std::size_t index);
+  std::optional<std::size_t> last_turn_for(const Address& to) const;
+  std::size_t send_behind_turns(std::span<const Burst> bursts);
+  /// Lets nothing wait any longer for the turns that are held up.
+  void give_up_late_turns(Time now);
   void withdraw(Job& job);
+  void release_follower(Job& job);
+  void finish(std::size_t index);
   /// Claims the next burst, and builds it. Returns false if there is none.
   bool build_next(Lane& lane, Time now);
-  static std::size_t build(Lane& lane, const LaneBurst& burst, Time now);
+  static std::size_t build(Lane& lane, const Job& job, Time now);
   /// Returns false if the provider has no room for what the lane has built.
-  static bool send(Lane& lane, Time now);
+  bool send(Lane& lane, Time now);
 
   DatagramProvider& provider_;
   lanes::Crew& crew_;
   std::size_t least_bytes_;
   Statistics& statistics_;
+  const ProviderLimits limits_ = provider_.limits();
   bool idle_ = true;
-  Time looked_at_{};                ///< When the caller last looked for workers that have lost their cores.
   bool provider_has_lanes_ = true;  ///< It is true until the provider has been asked.
-  /// For each job, the record that it was last given, until that is withdrawn.
-  std::vector<const SentRecord*> records_;
-  std::size_t ring_size_ = 0;  ///< How many jobs there are. It is 0 until the first large transfer.
+  Time looked_at_{};                ///< When the caller last looked for workers that have lost their cores.
+  Time rests_until_{};              ///< Until when no turn is handed over, because one was held up.
+  Time shares_until_{};
+  bool shares_ = false;  ///< Whether the present slice hands turns over.
+  Time time_{};          ///< When the caller last shared a slice or helped.
+  Mask turns_ = 0;       ///< The jobs that keep their order, and may not have left yet.
+  Mask last_turns_ = 0;  ///< Those of them that have no follower.
+  std::optional<std::size_t> open_turn_;
 
   alignas(lanes::kApart) std::vector<Lane> lanes_;
-  std::unique_ptr<Job[]> jobs_;
-  /// How many bursts have ever been added, and how many of them claimed. Each has the job of its number in the ring.
-  alignas(lanes::kApart) std::atomic<std::size_t> added_ = 0;
-  std::atomic<std::size_t> claimed_ = 0;
+  std::unique_ptr<Ring> ring_;  ///< It is null until the first large transfer.
+  /// The jobs that have not left yet, and those of them that any lane may claim.
+  alignas(lanes::kApart) std::atomic<Mask> busy_ = 0;
+  std::atomic<Mask> ready_ = 0;
+  std::atomic<int> oldest_ = 0;                      ///< Where the search for a free job begins, and for a ready one.
   std::atomic<std::uint64_t> bytes_by_workers_ = 0;  ///< Those that the statistics do not have yet.
 };
 

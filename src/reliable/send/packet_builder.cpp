@@ -5,6 +5,7 @@
 
 #include "base/assert.hpp"
 #include "providers/burst_cutter.hpp"
+#include "reliable/send/lane_output.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::reliable {
@@ -25,8 +26,9 @@ ProviderLimits checked(ProviderLimits limits) {
 
 }  // namespace
 
-PacketBuilder::PacketBuilder(DatagramProvider& provider, Statistics& statistics)
+PacketBuilder::PacketBuilder(DatagramProvider& provider, Statistics& statistics, LaneOutput* lanes)
     : provider_(provider),
+      lanes_(lanes),
       statistics_(statistics),
       limits_(checked(provider.limits())),
       burst_room_(std::min(limits_.packet_bytes * limits_.burst_packets, ProviderLimits::most_burst_bytes) +
@@ -192,7 +194,7 @@ Burst PacketBuilder::burst_at(std::size_t index) const {
     offered_.clear();
     const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - (accepted_ - finished_));
     for (std::size_t i = 0; i < count; ++i) offered_.push_back(burst_at(i));
-    const std::size_t taken = provider_.send(offered_);
+    const std::size_t taken = lanes_ != nullptr ? lanes_->send(offered_) : provider_.send(offered_);
     retire(taken);
     if (taken < count) break;
   }

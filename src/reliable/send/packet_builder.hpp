@@ -22,12 +22,15 @@ namespace sennit::reliable {
 /// About what it takes to send a packet of a burst, without offload.
 inline constexpr Duration kTimePerPacket = std::chrono::microseconds(3);
 
+class LaneOutput;
+
 class PacketBuilder {
  public:
   /// A count of bursts since the start. It names all the bursts that had been built when it was taken.
   using Ticket = std::uint64_t;
 
-  PacketBuilder(DatagramProvider& provider, Statistics& statistics);
+  /// If there are `lanes`, bursts go to the provider through them.
+  PacketBuilder(DatagramProvider& provider, Statistics& statistics, LaneOutput* lanes = nullptr);
   ~PacketBuilder();
   PacketBuilder(const PacketBuilder&) = delete;
   PacketBuilder& operator=(const PacketBuilder&) = delete;
@@ -117,6 +120,7 @@ class PacketBuilder {
   void retire(std::size_t bursts);
 
   DatagramProvider& provider_;
+  LaneOutput* lanes_;
   Statistics& statistics_;
   ProviderLimits limits_;
   std::size_t burst_room_;  ///< The bytes of staging memory that one burst may need, including a trailing ACK packet.

@@ -22,7 +22,7 @@ class Transmitter::Turn {
         payload_(active.mtu.payload()),
         ack_bytes_(active.in.ack_bytes(active.confirmation.pending())) {}
 
-  bool run(std::size_t most_packets);
+  bool run(std::size_t most_packets, bool may_hand_over);
   void send_last(wire::AckRequest last_request);
 
  private:
@@ -34,6 +34,14 @@ class Transmitter::Turn {
   std::size_t choose_lanes(std::size_t room);
   /// Gives lanes a burst of the next new bytes, if they are many of one record. Returns whether it did.
   bool send_on_lane();
+  /// Gives a lane the turn's full packets, if they are many and all new. Returns whether it did.
+  bool hand_over();
+  /// Describes the next new bytes for a lane, or returns nothing if they are in too many pieces.
+  std::optional<LaneBurst> lane_burst(const paths::Departure& departure, std::size_t bytes);
+  /// Whether each packet from this offset on needs care of its own.
+  bool needs_care(wire::Offset offset) const {
+    return !hello_.empty() || !departure_.envelope.empty() || lends() || out_.stream.has_filler_from(offset);
+  }
   std::size_t burst_payload() const {
     return packets_in_burst(tx_.packet_builder_.limits(), active_.mtu.packet_bytes()) * payload_;
   }
@@ -85,7 +93,7 @@ class Transmitter::Turn {
   bool jammed_ = false;  ///< Whether the packet builder has refused a packet of this turn for lack of room.
 };
 
-bool Transmitter::Turn::run(std::size_t most_packets) {
+bool Transmitter::Turn::run(std::size_t most_packets, bool may_hand_over) {
   SENNIT_ASSERT(active_.session->usable() && out_.sent() <= out_.stream.end());
   if (active_.confirmation.pending()) [[unlikely]] {
     hello_ = tx_.sessions_.sealed_confirmation(active_, now_);
@@ -101,11 +109,16 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
   }
   send_retransmissions();
   if (sent_retransmission_ && on_lanes_) tx_.packet_builder_.flush();  // Or the lanes' bursts would overtake them.
+  const bool hands_over = may_hand_over && hand_over();
   send_new_data();
   const bool has_news = sent_new_data_ && !(on_lanes_ && can_go_on() && out_.peer_knows_of(backlog_));
   if (!sent_ack_ &&
       (has_news || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
+  }
+  if (hands_over) {
+    tx_.packet_builder_.flush();
+    tx_.records_.lanes().end_turn();
   }
 
   if (packets_ != 0) active_.note_packet(now_);
@@ -113,7 +126,7 @@ bool Transmitter::Turn::run(std::size_t most_packets) {
   if (backlog_ != 0 || out_.sent() < out_.stream.end()) active_.prediction.withdraw();
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
     // A turn's packets leave one after another, and the answer's clock starts with the last.
-    const std::size_t ahead = tx_.packet_builder_.waiting_bytes() / active_.mtu.packet_bytes();
+    const std::size_t ahead = hands_over ? packets_ : tx_.packet_builder_.waiting_bytes() / active_.mtu.packet_bytes();
     out_.arm_pto(sent_retransmission_ ? wire::AckRequest::ack_soon : ack_request_,
                  now_ + static_cast<int>(ahead) * kTimePerPacket);
   }
@@ -137,37 +150,49 @@ std::size_t Transmitter::Turn::choose_lanes(std::size_t room) {
   if (!on_lanes_) return room;
   // The rest of a grant waits for the next, since a short burst costs nearly as much as a full one.
   const std::uint64_t bursts = out_.credit(backlog, active_.mtu.lone_payload()) / burst_payload();
-  return std::min(std::max(bursts, 1UL), lanes.bursts_wanted(now_)) * burst_payload();
+  return std::min(std::max(bursts, 1UL), lanes.bursts_wanted(*active_.address, now_)) * burst_payload();
 }
 
-bool Transmitter::Turn::send_on_lane() {
-  const wire::Offset offset = out_.sent();
-  SentRecord& record = out_.stream.record_at(offset);
-  const std::size_t skip = offset - record.begin, head_size = skip == 0 ? record.head_size : 0;
-  if (record.payload.size() <= kMostPacketsOfSmallTurn * payload_ || skip + head_size < record.head_size) return false;
-  ConstBytes payload = record.payload_from(skip + head_size - record.head_size);
-  payload = payload.first(std::min(payload.size(), burst_payload() - head_size));
-  const std::size_t bytes = head_size + payload.size(), packets = (bytes + payload_ - 1) / payload_;
-
-  const paths::Departure departure = tx_.paths_.spread(*active_.address, departure_, bytes, now_);
-  const wire::Timestamp timestamp = out_.next_timestamp(now_, departure.lane);
-  const LaneBurst burst{.departure = departure,
-                        .packet_bytes = active_.mtu.packet_bytes(),
-                        .header = {.session_id = active_.ids.outgoing, .offset = offset, .timestamp = timestamp},
-                        .head_size = head_size,
-                        .head = record.head,
-                        .payload = payload,
-                        .codec = active_.protection.out,
-                        .first_number = tx_.protection_.take_numbers(packets, active_.protection)};
-  timestamp_ = 0;
-  if (!tx_.records_.lanes().add(burst, record)) return false;
-  record.on_lanes = sent_new_data_ = true;
-  out_.begin_spreading(bytes);
-  out_.sent_new(bytes, timestamp);
-  packets_ += packets;
+std::optional<LaneBurst> Transmitter::Turn::lane_burst(const paths::Departure& departure, std::size_t bytes) {
+  LaneBurst burst{
+      .route = {departure.to, {}, active_.mtu.packet_bytes(), departure.flow, departure.adapter, departure.ecn},
+      .header = {.session_id = active_.ids.outgoing, .offset = out_.sent()},
+      .bytes = bytes,
+      .codec = active_.protection.out};
+  if (!burst.gather(out_.stream)) return std::nullopt;
+  const std::size_t packets = (bytes + payload_ - 1) / payload_;
+  burst.first_number = tx_.protection_.take_numbers(packets, active_.protection);
   tx_.statistics_.packets_sent += packets;
   tx_.statistics_.bytes_sent += bytes + packets * tx_.protection_.overhead_bytes();
   tx_.statistics_.bytes_on_lanes += bytes;
+  return burst;
+}
+
+bool Transmitter::Turn::send_on_lane() {
+  SentRecord& record = out_.stream.record_at(out_.sent());
+  LaneOutput& lanes = tx_.records_.lanes();
+  if (record.payload.size() <= kMostPacketsOfSmallTurn * payload_ || !lanes.has_free_job()) return false;
+  const std::size_t bytes = std::min<std::size_t>(record.end() - out_.sent(), burst_payload());
+  const paths::Departure departure = tx_.paths_.spread(*active_.address, departure_, bytes, now_);
+  LaneBurst burst = lane_burst(departure, bytes).value();
+  timestamp_ = out_.next_timestamp(now_, departure.lane);
+  out_.begin_spreading(bytes);
+  burst.header = note_sent({out_.sent(), out_.sent() + bytes}, Carries::new_data, (bytes + payload_ - 1) / payload_);
+  timestamp_ = 0;
+  lanes.spread(burst, record);
+  return true;
+}
+
+bool Transmitter::Turn::hand_over() {
+  const wire::Offset begin = out_.sent();
+  const std::size_t packets = std::min<std::size_t>(out_.stream.end() - begin, burst_payload()) / payload_;
+  if (packets <= kMostPacketsOfSmallTurn || packets_ != 0 || jammed_ || on_lanes_ || out_.spread() ||
+      needs_care(begin) || !departure_.offload || departure_.to != *active_.address)
+    return false;
+  std::optional<LaneBurst> burst = lane_burst(departure_, packets * payload_);
+  if (!burst) return false;
+  burst->header = note_sent({begin, begin + burst->bytes}, Carries::new_data, packets);
+  tx_.records_.lanes().begin_turn(*burst, out_.stream.record_at(begin));
   return true;
 }
 
@@ -248,9 +273,7 @@ void Transmitter::Turn::send_new_data() {
 }
 
 bool Transmitter::Turn::send_full_packets(wire::Range range, Carries carries) {
-  const bool needs_care =
-      !hello_.empty() || !departure_.envelope.empty() || lends() || out_.stream.has_filler_from(range.begin);
-  if (range.size() < payload_ || needs_care || jammed_) return false;
+  if (range.size() < payload_ || needs_care(range.begin) || jammed_) return false;
   const std::size_t packet_bytes = active_.mtu.packet_bytes();
   SENNIT_ASSERT(tx_.protection_.overhead_bytes() + payload_ == packet_bytes);
   const Bytes packets = tx_.packet_builder_.add_packets(departure_, packet_bytes, range.size() / payload_);
@@ -356,8 +379,8 @@ void Transmitter::Turn::add_padding(std::size_t stream_bytes) {
   std::fill_n(tx_.packet_builder_.extend(size), size, std::byte{0});
 }
 
-bool Transmitter::run(ActiveSession& active, std::size_t most_packets, Time now) {
-  return Turn(*this, active, now).run(most_packets);
+bool Transmitter::run(ActiveSession& active, std::size_t most_packets, Time now, bool may_hand_over) {
+  return Turn(*this, active, now).run(most_packets, may_hand_over);
 }
 
 void Transmitter::send_last(ActiveSession& active, wire::AckRequest last_request, Time now) {

@@ -30,7 +30,8 @@ class Transmitter {
         tracer_(tracer) {}
 
   /// Gives the session a turn, with at most `most_packets` of new data. Returns whether it could send more at once.
-  bool run(ActiveSession& active, std::size_t most_packets, Time now);
+  /// With `may_hand_over`, a lane may seal and send it. The packet builder must then be idle.
+  bool run(ActiveSession& active, std::size_t most_packets, Time now, bool may_hand_over = false);
   /// Sends an ACK frame alone, with the request that ends the session.
   void send_last(ActiveSession& active, wire::AckRequest last_request, Time now);
 

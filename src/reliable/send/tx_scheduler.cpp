@@ -59,8 +59,10 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
   const std::uint64_t packets_sent = statistics_.packets_sent;
   if (!jammed_) moved_at_ = now;
+  lanes_.begin_slice(now);
   if (!jammed_ || flush()) serve_ready_list(now);
   jammed_ = !flush();
+  lanes_.end_slice();
   if (!lanes_.idle() && !lanes_.help(now)) jammed_ = true;
 
   device_buffers_.settle();
@@ -87,10 +89,14 @@ void TxScheduler::serve_ready_list(Time now) {
     ActiveSession& active = *ready_list_.next_bulk();
     if (active.out.was_spreading()) packet_builder_.flush();
     const wire::Offset sent = active.out.sent();
-    give_turn(active, packets_in_turn(active), now);
+    const bool may_hand_over =
+        lanes_.takes_turns() && packet_builder_.flush() && packet_builder_.idle() && lanes_.takes_turns();
+    give_turn(active, packets_in_turn(active), now, may_hand_over);
+    lanes_.note_turn(active.out.sent() - sent, ready_list_.large(), now);
     bundler_.sent_bulk(active.out.sent() - sent, now);
     // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
     if (lanes_.has_lone_burst()) lanes_.help(now);
+    if (lanes_.has_enough_turns()) break;
   }
 }
 
@@ -159,11 +165,12 @@ bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, T
   return holding_acks_ && !active.is_urgent() && active.ack_hold.may_last(now);
 }
 
-[[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
+[[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now,
+                                             bool may_hand_over) {
   if (!active.session->usable()) return;
   active.ack_hold.end();
   bundler_.prepare(active, now);
-  if (transmitter_.run(active, most_packets, now)) ready_list_.add_bulk(active);
+  if (transmitter_.run(active, most_packets, now, may_hand_over)) ready_list_.add_bulk(active);
   active_sessions_.arm(active, now);
 }
 

@@ -51,7 +51,8 @@ class TxScheduler {
   void give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now);
   /// Whether all that the session has is acknowledgements, grants and delivery ACKs, and they are better sent later.
   bool acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const;
-  [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
+  [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now,
+                                   bool may_hand_over = false);
   bool has_room() const;
   /// Offers all that has been built to the provider. Returns whether it took it, and there is room for more.
   bool flush();

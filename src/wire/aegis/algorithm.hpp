@@ -16,7 +16,7 @@
 #include <cstring>
 
 #include "base/byte_order.hpp"
-#include "base/cache_line.hpp"
+#include "base/prefetch.hpp"
 #include "wire/aegis/aegis.hpp"
 
 #ifndef SENNIT_AEGIS_TARGET
@@ -112,7 +112,8 @@ class Group {
       : first_(run[index].data()),
         stride_(run.stride),
         header_bytes_(header_bytes),
-        body_bytes_(run.packet_bytes - header_bytes - kTrailerBytes) {}
+        body_bytes_(run.packet_bytes - header_bytes - kTrailerBytes),
+        ahead_(run.ahead != nullptr ? offset_address(run.ahead, index * body_bytes_) : first_) {}
 
   /// Encrypt.
   SENNIT_AEGIS_TARGET void seal(const Aegis::Key& key, const std::byte* const* bodies) const {
@@ -201,13 +202,12 @@ class Group {
 #endif
   }
 
-  /// Prefetches what follows the last source, as fast as the group reads, since the next group usually starts there.
-  /// The processor's own prefetcher does not follow such short streams. Any address will do.
-  [[gnu::always_inline]] void prefetch_next_group(const Sources<kLanes>& from, std::size_t offset) const {
-    const std::uintptr_t next = reinterpret_cast<std::uintptr_t>(from.back()) + body_bytes_ + kLanes * offset;
+  /// Prefetches the bytes after `start` as fast as the group works. The processor's own prefetcher does not follow such
+  /// short streams.
+  [[gnu::always_inline]] static void prefetch_in_step(const std::byte* start, std::size_t offset) {
 #pragma GCC unroll 2
     for (std::size_t at = 0; at < kLanes * kRateBytes; at += kCacheLine)
-      __builtin_prefetch(reinterpret_cast<const void*>(next + at), 0, 2);
+      __builtin_prefetch(offset_address(start, kLanes * offset + at), 0, 2);
   }
 
   /// Enc or Dec for each block of the bodies, between Init and Finalize. Returns the tags.
@@ -216,13 +216,19 @@ class Group {
     State<Lanes> state(Lanes::spread(load<Block>(key.data())), nonces(key));
     absorb_headers(state);
     const std::size_t whole = whole_blocks_of(body_bytes_);
+    // Copies, or each store would make the compiler read these again.
+    const std::byte *const next_group = offset_address(from.back(), body_bytes_), *const ahead = ahead_;
+    std::byte* const to = body();
+    const std::size_t stride = stride_;
+#pragma GCC unroll 2
     for (std::size_t at = 0; at < whole; at += kRateBytes) {
-      prefetch_next_group(from, at);
+      prefetch_in_step(next_group, at);
+      prefetch_in_step(ahead, at);
       Vector in0, in1;
       Lanes::load(from, at, in0, in1);
       pin(in0), pin(in1);
       const Vector out0 = in0 ^ state.z0(), out1 = in1 ^ state.z1();
-      Lanes::store(body() + at, stride_, out0, out1);
+      Lanes::store(to + at, stride, out0, out1);
       state.update(Seals ? in0 : out0, Seals ? in1 : out1);
     }
     if (whole != body_bytes_) {
@@ -241,6 +247,7 @@ class Group {
 
   std::byte* first_;
   std::size_t stride_, header_bytes_, body_bytes_;
+  const std::byte* ahead_;
 };
 
 /// The cipher that takes a run in groups of the first of `Widths`, and what is left by the next. The last has one lane.

@@ -27,9 +27,10 @@ struct Ymm {
     second = join({sennit::load<Block>(from[0] + offset), sennit::load<Block>(from[1] + offset)});
   }
   SENNIT_AEGIS_TARGET static void store(std::byte* at, std::size_t stride, Vector first, Vector second) {
-    _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(at + stride), reinterpret_cast<__m128i*>(at), first);
-    at += sizeof(Block);
-    _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(at + stride), reinterpret_cast<__m128i*>(at), second);
+    // Bodies are not aligned, and a Zen 3 pays for each store that is not. So two whole ones beat four halves.
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(at),
+                        _mm256_inserti128_si256(first, _mm256_castsi256_si128(second), 1));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(at + stride), _mm256_permute2x128_si256(first, second, 0x31));
   }
 };
 

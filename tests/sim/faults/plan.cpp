@@ -200,7 +200,7 @@ Plan Plan::draw(std::uint64_t seed, Mode mode) {
   plan.post_bursts = draw_post_bursts(random, plan);
   if (has_hubs(seed)) add_hubs(plan, random);
   if (has_broken_relays(seed)) break_relays(plan, random);
-  if (has_lanes(seed)) add_lanes(plan, random);
+  if (has_lanes(seed)) add_lanes(plan, seed, random);
   if (has_bundles(seed)) add_bundles(plan, random);
   for (ProcessOptions& process : plan.processes) {
     Settings& settings = process.library.settings;

@@ -28,6 +28,12 @@ TEST(Faults, LanesBreakNoPromise) {
   EXPECT_GT(reached.bytes_by_workers, 0U);
 }
 
+TEST(Faults, TurnsThatAreHandedToLanesBreakNoPromise) {
+  const Statistics reached = expect_clean({.first_seed = kFirstTurnSeed, .runs = 200}).marks.library;
+  EXPECT_GT(reached.bytes_on_lanes, 0U);
+  EXPECT_GT(reached.bytes_by_workers, 0U);
+}
+
 TEST(Faults, CarriersThatArePausedOrKilledFailNothingOfTheirNeighbours) {
   const SeedSweepResult result = expect_clean({.first_seed = kFirstSeedWithBundles, .runs = 300});
   const Statistics& library = result.marks.library;
