@@ -67,7 +67,8 @@ struct SENNIT_API Settings {
   std::size_t eager_bytes = 256 << 10;  ///< The most bytes of a message that may travel before it is matched.
   /// The most payload bytes that are kept of messages that came before their receives.
   std::size_t unexpected_bytes = 6 << 20;
-  /// The most messages whose headers are kept because they came before their receives.
+  /// The most messages whose headers are kept because they came before their receives. Unless it is 0, one for each
+  /// sender is kept even beyond it.
   std::size_t unexpected_messages = 32768;
   std::size_t reorder_bytes = 6 << 20;  ///< The most bytes that are kept of data that came ahead of a lost packet.
   std::size_t socket_bytes = 4 << 20;   ///< The size in bytes of socket buffer to ask the kernel for. It may give less.

@@ -181,7 +181,8 @@ void for_each_setting(Row row) {
   row("eager_bytes", &S::eager_bytes, Size{{0, kGiB}}, "how much of a message may travel before it is matched");
   row("unexpected_bytes", &S::unexpected_bytes, Size{{0, 1024 * kGiB}},
       "payload kept of messages that came before receives");
-  row("unexpected_messages", &S::unexpected_messages, Count{0, 1 << 24}, "headers kept of such messages");
+  row("unexpected_messages", &S::unexpected_messages, Count{0, 1 << 24},
+      "headers kept of such messages, besides one for each sender");
   row("reorder_bytes", &S::reorder_bytes, Size{{0, 1024 * kGiB}}, "data kept that came ahead of a lost packet");
   row("socket_bytes", &S::socket_bytes, Size{{4 << 10, kGiB}}, "socket buffers asked of the kernel");
   row("mtu", &S::mtu, Count{576, 65535, true}, "the largest IP packet; 0: the interface's");

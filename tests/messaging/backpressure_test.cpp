@@ -105,6 +105,20 @@ TEST_F(Backpressure, OnePeerCannotUseUpTheUnexpectedBudgets) {
   EXPECT_EQ(a().statistics.unexpected_with_payload, kept + 1);
 }
 
+TEST_F(Backpressure, AGatherFromAnyPeerAsksNobodyEvenIfItsSendersOutnumberTheHeaders) {
+  constexpr std::uint32_t kSenders = 40;
+  World crowd(kSenders + 1, {.unexpected_messages = 8});
+  for (std::uint32_t peer = 1; peer <= kSenders; ++peer) ASSERT_OK(crowd[PeerIndex{peer}]->send(kA, peer, payload, {}));
+  crowd.settle();
+  for (std::uint32_t peer = 1; peer <= kSenders; ++peer) {
+    ASSERT_OK(crowd[kA]->receive(kAnySource, peer, got, {.context = context(1)}));
+    crowd.settle();
+    ASSERT_EQ(crowd[kA].take(1).value().from, PeerIndex{peer});
+  }
+  EXPECT_EQ(crowd[kA].statistics.unexpected_held, 0U);
+  EXPECT_EQ(crowd[kA].statistics.match_requests_sent, 0U);
+}
+
 TEST_F(Backpressure, AFullSendQueueBlocksNeitherOtherPeersNorRma) {
   ASSERT_OK(a().regions.open(RegionKey{1}, got, {}));
   while (b()->send(kA, 1, payload, {}, Posting::inject).ok()) {

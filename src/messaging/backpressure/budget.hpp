@@ -18,6 +18,7 @@ class FairBudget {
   std::uint64_t allowance(std::uint64_t held) const {
     return std::max<std::int64_t>(0, kWeight * (free_ + 1) - static_cast<std::int64_t>(held)) / (kWeight + 1);
   }
+  std::uint64_t total() const { return total_; }
   bool half_free() const { return 2 * free_ >= total_; }
 
   void take(std::uint64_t amount) { free_ -= static_cast<std::int64_t>(amount); }

@@ -24,9 +24,12 @@ class UnexpectedMessages {
   UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
                      Completions& completions, Statistics& statistics, const Settings& settings);
 
-  /// How many more unexpected messages of this peer's the budget for headers has room for.
+  /// How many more unexpected messages of this peer's there is room for. A peer's first is kept even beyond the budget,
+  /// unless that is 0: its header takes less memory than holding the peer would, and a held peer has to be asked about
+  /// every receive from any source (journal/large-gathers.md).
   std::uint64_t header_allowance(const PeerState& peer_state) const {
-    return headers_.allowance(peer_state.unexpected.headers);
+    const std::uint64_t kept = peer_state.unexpected.headers;
+    return std::max<std::uint64_t>(headers_.allowance(kept), kept == 0 && headers_.total() != 0 ? 1 : 0);
   }
   void reserve_headers(PeerState& peer_state, std::uint32_t count);
   void release_headers(PeerState& peer_state, std::uint32_t count);

@@ -237,6 +237,7 @@ void define_gather(CLI::App& command) {
   add_count(command, "--ranks", options->ranks, "How many processes", 2);
   add_count(command, "--steps", options->steps, "Each has another root");
   add_size(command, "--size", options->message_bytes, "Of each rank's message");
+  command.add_flag("--any-source", options->any_source, "Post receives that name no peer");
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_gather(scenario, *options); });
 }
 

@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kGatherLimit = std::chrono::hours(1);
 constexpr RegionKey kCounter{1};
 constexpr Node kReceivesAtOnce = 32, kFanOut = 8;
-constexpr Tag kData = 0, kRelease = 1;
+constexpr Tag kRelease = 0;
+
+Tag data_tag(Node sender) { return sender + 1; }
 
 /// One rank's program. It goes from stage to stage whenever nothing is pending.
 class Rank {
@@ -45,7 +47,7 @@ class Rank {
                                                          {.operand = &one, .result = &ticket_}, {}));
       case Stage::data:
         tickets_summed_ += std::exchange(ticket_, 0);
-        return place == 0 ? collect() : member_.send(root(), kData, buffer_);
+        return place == 0 ? collect() : member_.send(root(), data_tag(rank_), buffer_);
       case Stage::released:
         return place == 0 || member_.receive(rank_at((place - 1) / kFanOut), kRelease, {});
       case Stage::release:
@@ -61,7 +63,9 @@ class Rank {
   bool collect() {
     while (collected_ + 1 < options_.ranks) {
       if (member_.pending() == kReceivesAtOnce) return false;
-      member_.receive(rank_at(++collected_), kData, buffer_);
+      const Node sender = rank_at(++collected_);
+      const PeerIndex from = options_.any_source ? messaging::kAnySource : member_.process().peer(sender);
+      member_.accept(member_.messenger().receive(from, data_tag(sender), buffer_, {}));
     }
     collected_ = 0;
     return true;
@@ -96,7 +100,12 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
   const std::uint64_t tickets = std::uint64_t{options.ranks} * options.steps;
   figures.expect("tickets_summed", summed, 0.5 * tickets * (tickets - 1));
   figures.add("time", cluster.now() - start);
+  const double payload = 1.0 * (options.ranks - 1) * options.steps * options.message_bytes;
+  figures.add("bytes_read_for_each_sent", cluster.total(&Statistics::bytes_received) / std::max(payload, 1.0));
+  figures.add("first_root_bytes", cluster.weigh(0));
   for (const auto& [name, count] : {std::pair("packets", &Statistics::packets_sent),
+                                    {"held", &Statistics::unexpected_held},
+                                    {"match_requests", &Statistics::match_requests_sent},
                                     {"hellos_repeated", &Statistics::hellos_repeated},
                                     {"probes", &Statistics::probes},
                                     {"keepalives", &Statistics::keepalives},

@@ -11,6 +11,7 @@ struct GatherOptions {
   std::uint32_t ranks = 8000;
   std::uint32_t steps = 2;
   std::size_t message_bytes = 160 << 10;
+  bool any_source = false;  ///< The root's receives name no peer, and only their tags say whose message is meant.
 };
 
 Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options);

@@ -66,9 +66,7 @@ std::uint64_t unexpected_messages(Member& member) {
 
 Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options) {
   const Node first_waiter = scenario.topology.nodes_per_host;
-  ScenarioOptions roomy = scenario;
-  roomy.settings.unexpected_messages = std::max<std::size_t>(scenario.settings.unexpected_messages, options.waiters);
-  Cluster cluster(roomy, first_waiter + options.waiters);
+  Cluster cluster(scenario, first_waiter + options.waiters);
   const Duration stagger = std::min(kBetweenArrivals, kLongestArriving / options.waiters);
   std::uint64_t ended = 0, spared = 0;
   for (Node waiter = 0; waiter < options.waiters; ++waiter) {
