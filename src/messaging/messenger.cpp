@@ -404,6 +404,17 @@ void Messenger::payload_lost(PeerIndex peer) {
   }
 }
 
+Intake Messenger::intake(PeerIndex peer) const {
+  const UnexpectedMessages& unexpected = parts_->matcher.unexpected();
+  if (unexpected.empty()) return {};
+  const std::optional<Intake> of_busy_peer = parts_->peer_states.inspect(peer, [&](const PeerState& peer_state) {
+    const bool refused = ControlMessages::has_skip(peer_state);
+    return std::optional(peer_state.awaits_payload() ? Intake{.refused = refused}
+                                                     : Intake{unexpected.room(peer_state.unexpected.bytes), refused});
+  });
+  return of_busy_peer.value_or(Intake{.room = unexpected.room(0)});
+}
+
 bool Messenger::waiting_on(PeerIndex peer) const {
   if (parts_->requests.is_stopped(peer)) return true;
   return parts_->peer_states.inspect(peer, [](const PeerState& peer_state) {

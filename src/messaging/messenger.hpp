@@ -181,6 +181,7 @@ class Messenger final : public TransportClient {
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   void payload_lost(PeerIndex peer) override;
+  Intake intake(PeerIndex peer) const override;
   bool waiting_on(PeerIndex peer) const override;
   bool session_lapsed(PeerIndex peer, bool was_awaited) override;
   void session_opened(PeerIndex peer, bool new_incarnation) override;

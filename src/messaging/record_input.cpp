@@ -241,6 +241,8 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
       return pass_to_sender<ClearToSend>(header);
     case ControlMessageKind::advice:
       return pass_to_sender<EagerAdvice>(header);
+    case ControlMessageKind::skip_eager:
+      return pass_to_sender<SkipEager>(header);
     case ControlMessageKind::hold:
       return pass_to_sender<HoldMessages>(header);
     case ControlMessageKind::kept:

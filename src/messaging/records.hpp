@@ -87,7 +87,8 @@ enum class ControlMessageKind : std::uint8_t {
   release,
   flush,
   closing,
-  adopted
+  adopted,
+  skip_eager
 };
 
 #pragma pack(push, 1)
@@ -235,6 +236,12 @@ struct Closing {
 /// that, its delivery ACK still follows.
 struct Adopted {
   static constexpr ControlMessageKind kKind = ControlMessageKind::adopted;
+  std::uint32_t id;
+};
+
+/// Tells a sender that the receiver is dropping the eager part of message `id`, so that the rest need not come.
+struct SkipEager {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::skip_eager;
   std::uint32_t id;
 };
 

@@ -310,7 +310,8 @@ class ReliableTransport final : public Transport {
   CongestionControl congestion_{packet_builder_.limits().packet_bytes, most_in_flight(packet_builder_.limits())};
   const std::size_t packet_payload_ = packet_builder_.limits().packet_bytes - protection_.overhead_bytes();
   GrantPacer grant_pacer_{machine_->grant_clocks, packet_payload_};
-  GrantScheduler grants_{congestion_.cwnd(), packet_payload_, &grant_pacer_};
+  GrantScheduler grants_{congestion_.cwnd(), packet_payload_, &grant_pacer_,
+                         [&handler = client_.record_handler()](PeerIndex peer) { return handler.intake(peer); }};
   ReadyList ready_list_;
   PagePool pages_{options_.settings.reorder_bytes};
 

@@ -96,6 +96,15 @@ struct CallerState {
   std::uint32_t receives = 0;
 };
 
+/// What would become of more payload from a peer, so that a transport need not fetch bytes that would be dropped.
+struct Intake {
+  /// How many bytes would be kept even if no receive matched. It has no limit if a place is ready for the peer's next
+  /// payload, or while no message has to wait for its receive.
+  std::uint64_t room = UINT64_MAX;
+  /// Whether the client has a record for the peer that tells it to leave the rest of a payload out.
+  bool refused = false;
+};
+
 class TransportClient {
  public:
   virtual ~TransportClient() = default;
@@ -121,6 +130,7 @@ class TransportClient {
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
   /// The sender's exit has taken the rest of the current record's payload away. Any more of it is to be discarded.
   virtual void payload_lost(PeerIndex /*peer*/) {}
+  virtual Intake intake(PeerIndex /*peer*/) const { return {}; }
 
   /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
   virtual bool waiting_on(PeerIndex peer) const = 0;

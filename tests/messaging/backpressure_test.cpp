@@ -119,6 +119,23 @@ TEST_F(Backpressure, AGatherFromAnyPeerAsksNobodyEvenIfItsSendersOutnumberTheHea
   EXPECT_EQ(crowd[kA].statistics.match_requests_sent, 0U);
 }
 
+TEST_F(Backpressure, TheRestOfAnEagerPartThatCannotBeKeptStaysWithItsSender) {
+  settings.unexpected_bytes = 0;
+  ASSERT_OK(b()->send(kA, 1, payload, {.context = context(1), .more = true}));
+  ASSERT_TRUE(world().pull_record(kB, kA, 100));
+  while (world().deliver(kB, kA)) {
+  }
+  EXPECT_TRUE(a()->intake(kB).refused);
+  EXPECT_EQ(a()->intake(kC).room, 0U);
+  world().drain(kA, kB);
+  EXPECT_EQ(b()->backlog(kA).bytes, 0U);
+  EXPECT_FALSE(a()->intake(kB).refused);
+  ASSERT_OK(a()->receive(kB, 1, got, {}));
+  EXPECT_GE(a()->intake(kB).room, payload.size());
+  ASSERT_OK(outcome(b(), 1).status);
+  EXPECT_EQ(got, payload);
+}
+
 TEST_F(Backpressure, AFullSendQueueBlocksNeitherOtherPeersNorRma) {
   ASSERT_OK(a().regions.open(RegionKey{1}, got, {}));
   while (b()->send(kA, 1, payload, {}, Posting::inject).ok()) {

@@ -32,6 +32,23 @@ TEST(ReceiverCredit, ASenderThatTricklesAndKeepsStallingDoesNotHoldTheOthersUp) 
   EXPECT_GT(sound.arrived, kRoundTrips * cwnd.window() / 2);
 }
 
+TEST(ReceiverCredit, WithoutRoomAtTheClientOnlyTheFirstGrantIsForAHeaderAndNothingIsPreGranted) {
+  CongestionWindow cwnd(kGrantedPacket, kWindow);
+  GrantScheduler grants(cwnd, kGrantedPacket, nullptr, [](PeerIndex) { return Intake{.room = 0}; });
+  Credit credit{.demand = 10 * kGrantedPacket, .ceiling = kFar};
+  grants.update(credit);
+  ASSERT_EQ(grants.grant_next(Time{100s}), &credit);
+  EXPECT_LT(credit.limit, 2 * kLeastUsefulGrant);
+  EXPECT_EQ(grants.in_flight(), kGrantedPacket);
+  EXPECT_EQ(grants.grant_next(Time{100s}), nullptr) << "before the header has come";
+
+  credit.arrived = 40;
+  grants.update(credit);
+  ASSERT_EQ(grants.grant_next(Time{100s}), &credit);
+  EXPECT_GE(credit.limit, credit.demand);
+  EXPECT_LT(grants.announce(credit), credit.demand + kGrantedPacket);
+}
+
 TEST(ReceiverCredit, AnOverloadPostponesTheWriteOffOnlyIfRoundTripsAreLong) {
   const auto is_granted_after_a_second = [](Duration round_trip) {
     CongestionWindow cwnd(kGrantedPacket, kWindow);

@@ -58,6 +58,7 @@ local NOTICES = {
   { "flush", "unused:1" },
   { "closing", "unused:1" },
   { "adopted", "id:4" },
+  { "skip", "id:4" },
 }
 local IN_HEX = { tag = true, ignore = true, key = true, data = true, next = true, incarnation = true }
 

@@ -129,6 +129,7 @@ class Router final : public TransportNotes {
     void payload_lost(PeerIndex peer) override {
       if (serves(peer)) client_.payload_lost(peer);
     }
+    Intake intake(PeerIndex peer) const override { return client_.intake(peer); }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
     bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }
     bool may_turn_local(PeerIndex peer) const override { return router_.may_turn_local(peer); }

@@ -65,6 +65,7 @@ UnexpectedMessage* UnexpectedMessages::keep(PeerState& peer_state, const Message
   if (message.eager != 0 && !keep_payload(peer_state, *unexpected, first)) {
     unexpected->message.eager = 0;
     if (message.size > kInlineBytes) control_messages_.advise(peer_state, true);
+    if (first.size() + peer_state.arrival.left < message.eager) control_messages_.skip(peer_state, message.id);
   }
   ++(unexpected->payload || message.size == 0 ? statistics_.unexpected_with_payload
                                               : statistics_.unexpected_header_only);

@@ -14,8 +14,9 @@
 namespace sennit::messaging {
 
 /// The unexpected queue: messages that came before their receives, kept within two budgets. While the budget for bytes
-/// lasts, a message is kept with its eager part. After that only its header is kept, and the sender is advised to send
-/// only headers. receiver_backpressure.hpp says what happens when the budget for headers is spent too.
+/// lasts, a message is kept with its eager part. After that only its header is kept, and the sender is told to skip the
+/// rest and advised to send only headers. receiver_backpressure.hpp says what happens when the budget for headers is
+/// spent too.
 ///
 /// Messages go when their session ends. But the sender of a quiet message, such as an inject, has nothing to wait for
 /// and may close. It then asks us to *adopt* those that are here whole, and these stay, within the same budgets.
@@ -31,6 +32,8 @@ class UnexpectedMessages {
     const std::uint64_t kept = peer_state.unexpected.headers;
     return std::max<std::uint64_t>(headers_.allowance(kept), kept == 0 && headers_.total() != 0 ? 1 : 0);
   }
+  /// How many more bytes of payload would be kept of a peer that has `kept` already.
+  std::uint64_t room(std::uint64_t kept) const { return bytes_.allowance(kept); }
   void reserve_headers(PeerState& peer_state, std::uint32_t count);
   void release_headers(PeerState& peer_state, std::uint32_t count);
 

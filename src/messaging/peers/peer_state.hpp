@@ -79,8 +79,7 @@ struct PeerState {
     std::uint32_t block_count = 0;
     std::uint16_t answers = 0;
     Urgency urgency = Urgency::deferrable;  ///< The urgency of the most urgent control message that is queued.
-    /// One bit for each kind of control message that is queued at most once (advice, flush). Cleared when the queue
-    /// empties.
+    /// One bit for each of advice, flush and skip that says that one has been queued. Cleared when the queue empties.
     std::uint8_t singles = 0;
   };
 
@@ -148,6 +147,10 @@ struct PeerState {
   /// Whether we keep something for the peer that only the peer, or the end of its session, is sure to release.
   bool keeps_for_peer() const {
     return unexpected.any_of_this_session() || backpressure || incoming || !replies.empty() || arrival.left != 0;
+  }
+  /// Whether a place is ready for payload that the peer has yet to send.
+  bool awaits_payload() const {
+    return !deliveries.empty() || unexpected.arriving || incoming || requests.pending[1] != 0;
   }
   bool idle() const {
     return !requests.any() && control_messages.blocks.empty() && posted.empty() && watches.empty() &&

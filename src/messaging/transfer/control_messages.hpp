@@ -54,6 +54,12 @@ class ControlMessages {
   /// Tells the peer whether to leave out eager parts, unless advice is queued already. If that turns out wrong, the
   /// next message causes more.
   void advise(PeerState& peer_state, bool header_only) { once(peer_state, kAdvice, EagerAdvice{header_only}); }
+  /// Tells the peer to leave out the rest of this message's eager part.
+  void skip(PeerState& peer_state, std::uint32_t message_id) {
+    peer_state.control_messages.singles |= kSkip;
+    urgent(peer_state, SkipEager{message_id});
+  }
+  static bool has_skip(const PeerState& peer_state) { return (peer_state.control_messages.singles & kSkip) != 0; }
   /// Tells the peer that we wait for the delivery ACKs of all that we have sent, unless a `Flush` is queued already.
   void flush(PeerState& peer_state) { once(peer_state, kFlush, Flush{}); }
 
@@ -78,7 +84,7 @@ class ControlMessages {
   void drop_all(PeerState& peer_state);
 
  private:
-  static constexpr std::uint8_t kAdvice = 1, kFlush = 2;
+  static constexpr std::uint8_t kAdvice = 1, kFlush = 2, kSkip = 4;
 
   /// Queues the control message unless one of its kind has been queued since the queue was last empty.
   template <class ControlMessage>

@@ -272,6 +272,12 @@ bool MessageSender::take(PeerState& peer_state, const EagerAdvice& control_messa
   return true;
 }
 
+bool MessageSender::take(PeerState& peer_state, const SkipEager& control_message) {
+  const Request* request = peer_state.streaming;
+  if (request && request->id == control_message.id && request->stage == Stage::announced) cut_eager_part(peer_state);
+  return true;
+}
+
 // Called only when the peer has shown that it is skipping the rest of the eager part.
 void MessageSender::cut_eager_part(PeerState& peer_state) {
   Request& request = *std::exchange(peer_state.streaming, nullptr);

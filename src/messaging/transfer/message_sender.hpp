@@ -44,6 +44,7 @@ class MessageSender {
   bool take(PeerState& peer_state, const ClearToSend& control_message);
   bool take(PeerState& peer_state, const HoldMessages& control_message);
   static bool take(PeerState& peer_state, const EagerAdvice& control_message);
+  static bool take(PeerState& peer_state, const SkipEager& control_message);
   template <class ControlMessage>
   bool take(PeerState& peer_state, const ControlMessage& control_message) {
     return held_.take(peer_state, control_message);

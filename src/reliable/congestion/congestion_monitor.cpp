@@ -18,7 +18,9 @@ void CongestionMonitor::measure_delay(ActiveSession& active, CongestionSample& s
                                       Time arrived, const GrantScheduler& grants, Time now) {
   QueueingDelay& queueing_delay = active.session->queueing_delay;
   const auto rtt = active.out.take_sample();
-  if (rtt && grants.incast()) queueing_delay.presume_min_rtt(network_.min_rtt());
+  if (rtt && !sample.local) network_.lower_remote_min_rtt(*rtt);
+  if (rtt && grants.incast())
+    queueing_delay.presume_min_rtt(sample.local ? network_.min_rtt() : network_.remote_min_rtt());
   // While any data is awaited, samples without data count too. They may be all that ever finds the queues empty.
   if (rtt && !sample.local && (sample.new_bytes != 0 || grants.in_flight() != 0))
     queueing_delay.presume_min_rtt(share_min_rtt(machine_.machine_at(*active.address, now), *rtt, now));

@@ -16,6 +16,8 @@ constexpr std::uint64_t kLargestQuantum = 256 << 10;
 // A sender that is retransmitting holds its share and sends little. Among many small shares that evens out.
 constexpr std::uint64_t kSharesInIncast = 8;
 constexpr std::uint64_t kLeastPacketsInShare = 8;
+// Room for one record with any header, and a few bytes of payload.
+constexpr std::uint64_t kHeaderGrant = kLeastUsefulGrant + 1;
 // A sender that claims much and sends a trickle never counts as stalled. It may keep the others waiting this long.
 constexpr Duration kLongestStandstill = std::chrono::seconds(1);
 // A standstill of so many round trips is not the doing of any queue.
@@ -45,6 +47,7 @@ std::uint64_t GrantScheduler::quantum() const {
 
 std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   if (credit.stalled || !credit.wants_more() || credit.ceiling <= credit.limit) return 0;
+  if (credit.last_grant == Credit::Grant::header && credit.expected() != 0) return 0;
   // A little more, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
   // One busy sender must not hold the whole window while others could use it.
@@ -68,6 +71,10 @@ void GrantScheduler::update(Credit& credit) {
   if (credit.stalled) cwnd_.on_stall(credit.counted);
   const bool counts = uncount(credit);
   credit.counted = credit.stalled ? 0 : credit.expected();
+  // A header takes a packet's room in the provider's queue.
+  if (credit.counted != 0 && credit.last_grant == Credit::Grant::header)
+    credit.counted = std::max<std::uint64_t>(credit.counted, packet_);
+  if (credit.arrived >= credit.demand) credit.last_grant = Credit::Grant::none;
   const bool resumes = std::exchange(credit.was_stalled, credit.stalled) && !credit.stalled;
   if (resumes && credit.counted > cwnd_.window()) {
     // A sender that trickles stalls again and again. Each time lets one grant through, which postpones the write-off.
@@ -127,8 +134,11 @@ Credit* GrantScheduler::grant_next(Time now) {
   paced_until_ = kNever;
   for (; !queue_.empty(); leave_queue()) {
     Credit& credit = *queue_.front().credit;
-    const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
+    std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
     if (worth == 0) continue;
+    const bool header_first =
+        credit.last_grant == Credit::Grant::none && worth > packet_ && room_at_client(credit) < in_flight_ + worth;
+    if (header_first) worth = packet_;
     const std::uint64_t free = free_window(now);
     if (free < std::min(worth, quantum())) {
       blocked_since_ = std::min(blocked_since_, now);
@@ -136,8 +146,10 @@ Credit* GrantScheduler::grant_next(Time now) {
     }
     blocked_since_ = kNever;
 
-    const std::uint64_t bytes = size_grant(credit, worth, std::min(worth, free), now);
+    std::uint64_t bytes = size_grant(credit, worth, std::min(worth, free), now);
     if (bytes == 0) return nullptr;
+    if (header_first) bytes = kHeaderGrant;
+    credit.last_grant = header_first ? Credit::Grant::header : Credit::Grant::payload;
     if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
     SENNIT_ASSERT(bytes != 0 && credit.active && !credit.stalled && credit.limit + bytes <= credit.ceiling);
     credit.limit += bytes;
@@ -153,7 +165,8 @@ Credit* GrantScheduler::grant_next(Time now) {
 wire::Offset GrantScheduler::announce(Credit& credit) const {
   if (credit.active && !credit.wants_more()) {
     SENNIT_ASSERT(senders_ != 0);
-    const std::uint64_t window = std::min<std::uint64_t>(cwnd_.unattended(), credit.own_window);
+    const std::uint64_t window =
+        std::min<std::uint64_t>({cwnd_.unattended(), credit.own_window, room_at_client(credit)});
     const std::uint64_t share = window / senders_ / (queue_.empty() ? 1 : 2);
     const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
     credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));

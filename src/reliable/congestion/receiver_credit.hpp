@@ -7,6 +7,9 @@
 // a lock-step job starts without a round trip. A share of less than one packet, as with a thousand senders, is not
 // pre-granted.
 //
+// Payload that the client has no room for would be dropped, and sent again when its receive comes. So while that may
+// be, a sender's first grant covers only a header, which shows whether the rest is wanted (journal/large-gathers.md).
+//
 // Invariant: no waiting sender is served while the bytes in flight fill the window. Bytes are in flight if they are
 // granted, within the reported backlog and not yet received. Two kinds do not count: those of a stalled sender, and
 // those that are written off. All are once they have blocked every grant for a second, or for eight under overload. So
@@ -14,12 +17,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/grant_pacer.hpp"
 #include "reliable/congestion/waiting_list.hpp"
-#include "transport/peer_table.hpp"
+#include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
@@ -30,6 +34,8 @@ inline constexpr std::uint64_t kLeastUsefulGrant = 128;
 /// The receiver's account of what one sender may send. It must not move until `GrantScheduler` has forgotten every
 /// credit.
 struct Credit {
+  enum class Grant : std::uint8_t { none, header, payload };
+
   wire::Offset limit = 0;  ///< The stream offset up to which the sender has been granted permission to send.
   /// The offset at which the sender's stream would end if it sent its whole backlog, as it last reported.
   wire::Offset demand = 0;
@@ -45,7 +51,8 @@ struct Credit {
   bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
   /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
   bool stalled = false;
-  bool was_stalled = false;  ///< What `stalled` was at the scheduler's last `update`.
+  bool was_stalled = false;        ///< What `stalled` was at the scheduler's last `update`.
+  Grant last_grant = Grant::none;  ///< What it was last granted. `none` again once its whole backlog has arrived.
   Distance distance = Distance::site;
   /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
   std::uint32_t own_window = UINT32_MAX;
@@ -57,9 +64,12 @@ struct Credit {
 
 class GrantScheduler {
  public:
-  /// Without a `pacer`, grants are bounded by the window alone.
-  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload, GrantPacer* pacer = nullptr)
-      : cwnd_(cwnd), packet_(packet_payload), pacer_(pacer) {}
+  /// As `TransportClient::intake`.
+  using AskIntake = std::function<Intake(PeerIndex)>;
+
+  /// Without a `pacer`, grants are bounded by the window alone. Without `intake`, all payload is wanted.
+  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload, GrantPacer* pacer = nullptr, AskIntake intake = {})
+      : cwnd_(cwnd), packet_(packet_payload), pacer_(pacer), intake_(std::move(intake)) {}
 
   /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
   void update(Credit& credit);
@@ -102,6 +112,7 @@ class GrantScheduler {
   /// The size of the grant for a sender that is `worth` so many bytes, of which the window allows `most`. It is 0 if
   /// the pacer makes it wait.
   std::uint64_t size_grant(const Credit& credit, std::uint64_t worth, std::uint64_t most, Time now);
+  std::uint64_t room_at_client(const Credit& credit) const { return intake_ ? intake_(credit.peer).room : UINT64_MAX; }
   /// Takes the credit's bytes out of the total in flight. Returns false if they had been written off.
   bool uncount(const Credit& credit);
   void leave_queue();
@@ -109,6 +120,7 @@ class GrantScheduler {
   CongestionWindow& cwnd_;
   std::size_t packet_;
   GrantPacer* pacer_;
+  AskIntake intake_;
   Time paced_until_ = kNever;  ///< When to ask the pacer again, if it is what holds the next grant up.
   WaitingList turned_away_;
   /// The senders that wait for a grant, as a heap by `place`. An entry whose place differs from its credit's is stale.

@@ -249,6 +249,7 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, boo
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);
+  if (hello.from.ip != sessions_.own_address().ip) network_.lower_remote_min_rtt(rtt);
   network_.saw_answer(rtt - active.out.rtt().pto() - NetworkEstimates::kDelayedAckWait);
   options_.on_obstacle(hello.from, Obstacle::none);
   paths_.answered(hello.from, now);

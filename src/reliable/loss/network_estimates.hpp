@@ -59,6 +59,9 @@ class NetworkEstimates {
   const RttEstimator& typical_rtt() const { return typical_rtt_; }
   /// The shortest round trip ever seen to any peer, or `kForever` before the first.
   Duration min_rtt() const { return min_rtt_; }
+  /// Likewise to any other machine. Beside a neighbour's round trip, every path would seem to have a standing queue.
+  Duration remote_min_rtt() const { return remote_min_rtt_; }
+  void lower_remote_min_rtt(Duration rtt) { remote_min_rtt_ = std::min(remote_min_rtt_, rtt); }
 
   /// Call when an awaited ACK has come, `lateness` after the time at which it was due, or before it if negative.
   void saw_answer(Duration lateness) { ack_latency_.answered(lateness, lossy()); }
@@ -84,6 +87,7 @@ class NetworkEstimates {
   bool high_random_loss_ = false;
   RttEstimator typical_rtt_;
   Duration min_rtt_ = kForever;
+  Duration remote_min_rtt_ = kForever;
   AckLatency ack_latency_;
   RetransmissionBudget retransmission_budget_;
 };

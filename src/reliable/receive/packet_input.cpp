@@ -288,6 +288,10 @@ void PacketInput::Run::finish() {
 
   active_.in.acks.schedule(urgency_, now_);
   active_.in.time_gap(now_);
+  if (sample_.new_bytes != 0 && active_.in.credit.wants_more() && rx_.client_.intake(active_.peer).refused)
+      [[unlikely]] {
+    active_.in.forget_request();
+  }
   if (const std::uint64_t asked = rx_.active_sessions_.too_many_wait() ? active_.in.turn_away() : 0) {
     ++rx_.statistics_.requests_turned_away;
     rx_.grants_.turned_away().add(active_.peer, asked);

@@ -70,6 +70,9 @@ class ReceiveState {
   /// Drops the peer's request for a grant unless it is being served, and returns how many bytes it had asked for, or
   /// else 0.
   std::uint64_t turn_away();
+  /// Drops the peer's request for a grant, because a record of ours is about to shorten its backlog. Its ACK for that
+  /// record says what is left.
+  void forget_request() { credit.demand = credit.limit; }
   /// Brings the peer's credit up to date after a run of packets. `progressed` is true if they brought new bytes.
   void settle(bool progressed, GrantScheduler& grants);
 

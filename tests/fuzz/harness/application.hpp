@@ -45,6 +45,7 @@ class Application final : public TransportClient, messaging::Sink {
   Landing landing(PeerIndex peer) override { return messenger_.landing(peer); }
   void landed(PeerIndex peer, std::size_t size) override { messenger_.landed(peer, size); }
   void payload_lost(PeerIndex peer) override { messenger_.payload_lost(peer); }
+  Intake intake(PeerIndex peer) const override { return messenger_.intake(peer); }
   bool waiting_on(PeerIndex peer) const override { return messenger_.waiting_on(peer); }
   void session_opened(PeerIndex peer, bool new_incarnation) override {
     messenger_.session_opened(peer, new_incarnation);

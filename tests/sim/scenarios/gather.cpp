@@ -104,6 +104,10 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
   figures.add("bytes_read_for_each_sent", cluster.total(&Statistics::bytes_received) / std::max(payload, 1.0));
   figures.add("first_root_bytes", cluster.weigh(0));
   for (const auto& [name, count] : {std::pair("packets", &Statistics::packets_sent),
+                                    {"grants", &Statistics::grants},
+                                    {"pulled", &Statistics::messages_pulled},
+                                    {"retransmissions", &Statistics::retransmissions},
+                                    {"cwnd_reductions", &Statistics::cwnd_reductions},
                                     {"held", &Statistics::unexpected_held},
                                     {"match_requests", &Statistics::match_requests_sent},
                                     {"hellos_repeated", &Statistics::hellos_repeated},

@@ -140,6 +140,21 @@ ScenarioOptions crowded_cores() {
   return scenario;
 }
 
+TEST(Gather, PayloadThatTheRootCannotKeepIsNotSentTwice) {
+  const Figures figures = run_gather(kEightToAHost, {.ranks = 256, .steps = 1, .any_source = true});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_GT(figures["pulled"], 100) << "so many messages found no room";
+  EXPECT_LE(figures["bytes_read_for_each_sent"], 1.1);
+}
+
+TEST(Gather, SendersOnTheRootsMachineDoNotMakeOtherPathsSeemCongested) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 64;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  // The link needs 27 ms, and slow start some more.
+  EXPECT_LT(run_gather(scenario, {.ranks = 256, .steps = 1})["time_ms"], 150);
+}
+
 TEST(Gather, ARootThatNeedsSecondsToAnswerEverybodyIsNotGivenUp) {
   ScenarioOptions scenario = crowded_cores();
   scenario.send_time = std::chrono::microseconds(1000);
