@@ -17,6 +17,9 @@ target_link_libraries(computing-target PRIVATE fmt::fmt CLI11::CLI11 Sennit::sen
 add_executable(dense-machine dense_machine.cpp)
 target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 
+add_executable(hub-cost hub_cost.cpp)
+target_link_libraries(hub-cost PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 # The night over the baselines, for bench/run compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 function(mpi_program name sources)

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/foreign_addresses.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "base/starvation.hpp"
 #include "base/try_allocating.hpp"
@@ -58,6 +59,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         peer_timeout_(settings.peer_timeout),
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
+        foreign_addresses_(listener.address()),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
         self_{listener.address(),      incarnation,         endpoint_incarnation, key, epoch, settings.attach,
               doorbell_.bitmap_file(), bounce_pool_.file(), listener.user(),      door},
@@ -78,6 +80,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
+    // Looking for its sockets would be most of what a first contact costs (journal/first-contact.md).
+    if (foreign_addresses_.contains(address)) return Presence::absent;
     const auto marked = [&](bool in_user_namespace) {
       return notifier_.exists(SocketName::marker(address, marker_key_, in_user_namespace));
     };
@@ -614,6 +618,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   const Duration sweep_interval_;
   const bool in_user_namespace_ = in_user_namespace();
   const Secret marker_key_;
+  ForeignAddresses foreign_addresses_;
   BouncePool bounce_pool_;
   Doorbell doorbell_;
   Notifier notifier_;
