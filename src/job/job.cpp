@@ -14,6 +14,7 @@
 #include "base/at_exit.hpp"
 #include "base/interface.hpp"
 #include "base/job_key.hpp"
+#include "base/neighbour_table.hpp"
 #include "base/on_wait.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "base/uncancelable.hpp"
@@ -109,6 +110,18 @@ Settings completed(Settings settings, const Launch& launch, const JoinWait& wait
   if (settings.key.empty()) settings.key = launch.key;
   if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, wait);
   return settings;
+}
+
+void require_room_for_machines(const Address& own, const AddressVector& peers) {
+  if (peers.size() <= kDefaultNeighbours) return;
+  const std::optional<std::size_t> most = most_neighbours(own);
+  if (!most || peers.size() <= *most) return;
+  std::vector<Address> members;
+  for (std::uint32_t rank = 0; rank < peers.size(); ++rank)
+    members.push_back(peers.address_of(Peer(rank)).value_or(own));
+  for (const Interface& interface : list_interfaces()) {
+    if (interface.address.ip == own.ip) require_room_for_neighbours(interface, members, *most);
+  }
 }
 
 }  // namespace
@@ -503,6 +516,7 @@ Job Job::join(const JoinOptions& options) {
       if (options.unneeded_spare_exits) std::exit(exit_status());
       throw Error(Errc::closed, "this spare is not needed: the job has ended, or the process has had notice");
     }
+    require_room_for_machines(state->address, state->peers);
     if (state->peers.size() == state->size) return Job(std::move(state));
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }

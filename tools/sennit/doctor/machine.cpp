@@ -13,6 +13,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/job_key.hpp"
+#include "base/neighbour_table.hpp"
 #include "job/bootstrap/mailbox.hpp"
 #include "processor.hpp"
 #include "providers/shm/shm_transport.hpp"
@@ -80,14 +81,13 @@ Finding check_buffers(const udp::Socket& socket, const Settings& settings) {
           fmt::format("as root: sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}", settings.socket_bytes)};
 }
 
-Finding check_neighbours() {
-  constexpr std::size_t kKernelDefault = 1024;
-  std::size_t most = 0;
-  if (!(std::ifstream("/proc/sys/net/ipv4/neigh/default/gc_thresh3") >> most) || most > kKernelDefault) {
+Finding check_neighbours(const Address& own) {
+  const std::optional<std::size_t> most = most_neighbours(own);
+  if (!most || *most > kDefaultNeighbours) {
     return {"neighbours", Grade::ok, "no sign of a low limit on the machines that can be reached"};
   }
-  return {"neighbours", Grade::note, fmt::format("the kernel keeps the link addresses of at most {} machines", most),
-          "for jobs on about that many in one subnet, as root: sysctl -w net.ipv4.neigh.default.gc_thresh3=16384"};
+  return {"neighbours", Grade::note, fmt::format("the kernel keeps the link addresses of at most {} machines", *most),
+          "for jobs on about that many in one subnet, " + remedy_for_neighbours(own)};
 }
 
 /// One of the kernel's UDP counters, since the machine started.
@@ -159,8 +159,9 @@ Finding check_cipher(const Settings& settings) {
 Findings examine_network(Settings settings) try {
   settings.port = 0;  // A job that is running may hold it.
   const udp::Socket socket(settings);
-  return {check_interface(socket, settings), check_mtu(socket),  check_offloads(socket, settings),
-          check_buffers(socket, settings),   check_neighbours(), check_loss(settings)};
+  return {check_interface(socket, settings),  check_mtu(socket),
+          check_offloads(socket, settings),   check_buffers(socket, settings),
+          check_neighbours(socket.address()), check_loss(settings)};
 } catch (const Error& error) {
   return {
       {"interface", Grade::problem, error.what(), "`ip address` lists the interfaces, and `sennit info` the settings"}};
