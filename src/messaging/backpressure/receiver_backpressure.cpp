@@ -3,6 +3,13 @@
 #include "base/assert.hpp"
 
 namespace sennit::messaging {
+namespace {
+
+// A receive from any source begins a round with every held peer, and a match request takes about 50 bytes until it is
+// answered. So where thousands are held, rounds are shorter.
+constexpr std::size_t kMatchRequestsInAllRounds = 1 << 16;
+
+}  // namespace
 
 void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id) {
   SENNIT_ASSERT(peer_state.backpressure == nullptr);
@@ -180,15 +187,16 @@ bool ReceiverBackpressure::ask_about(BackpressureState& backpressure, bool untag
   PeerState& peer_state = state_of(backpressure);
   std::vector<BackpressureState::Asked>& asked = backpressure.asked;
   asked.clear();
+  const std::size_t most = std::clamp<std::size_t>(kMatchRequestsInAllRounds / slab_.lent(), 1, kMatchRequestsInRound);
   const auto add = [&](Receive& receive) {
     if (receive.pattern.untagged != untagged) {
       if (asked.empty()) watermark = receive.order + 1;  // So that no later round walks past it again.
       return true;
     }
     // A multi-receive comes before later receives for as long as it lasts, so it has the rest of the round.
-    asked.resize(receive.role == Role::multi_receive ? kMatchRequestsInRound : asked.size() + 1,
+    asked.resize(receive.role == Role::multi_receive ? most : asked.size() + 1,
                  {&receive, receive.order, receive.pattern.ignore});
-    return asked.size() < kMatchRequestsInRound;
+    return asked.size() < most;
   };
   if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, watermark, add); })) {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);

@@ -245,6 +245,7 @@ void define_flood(CLI::App& command) {
   const auto options = std::make_shared<sim::FloodOptions>();
   add_count(command, "--senders", options->senders, "How many");
   command.add_option("--messages", options->messages, "From all senders together");
+  add_duration<std::milli>(command, "--hold-ms", options->hold, "How late the receives come; 30000 by default");
   add_size(command, "--size", options->message_bytes, "Of each message");
   define_scenario(command, 1, [options](const auto& scenario) { return sim::run_flood(scenario, *options); });
 }
