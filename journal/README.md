@@ -21,6 +21,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 ## Decisions of version 0.5
 
+- [large-gathers.md](large-gathers.md): a header for each sender, payload granted only where it can be kept, and a baseline of delay that a neighbour had spoilt.
+- [stock-kernels.md](stock-kernels.md): what a kernel with its default settings does to a large job.
 - [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
 - [slurm.md](slurm.md): how a batch script keeps Slurm's record of a surviving job true.
 - [endings.md](endings.md): how a job's end becomes an exit status, and why a lost team needs the caller's word.

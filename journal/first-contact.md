@@ -62,6 +62,34 @@ round trip, which ends with its message, so the window grew as if there were no 
 **Not done.** A session that has been silent for 4.25 s is [dormant](restarts.md#sessions-that-lapse), and its next use still costs a round trip. In a whole night, rather than
 a slice, most contacts are of that kind.
 
+## What it costs the processor
+
+An independent study of 9eaccee6, made by a model, found that a first contact cost a receiver 80 to 135 µs, against 30 to 35 for a known sender. We guessed at the three HMACs, of the hello and
+the two keys, and thought of a shorter introduction with one key for each machine. A profile showed SHA-256 at under 1%.
+
+The cost was the search for shared memory. Whenever a session opened, the router asked whether the peer listened on this machine: an HMAC for a name, two `connect`s that walk the kernel's table of
+abstract sockets, and a socket opened and closed. A sender did it twice. Now the kernel is first asked whether it has the peer's IP address at all, by one `bind` that fails.
+
+| option | verdict |
+|---|---|
+| Ask only for peers at our own IP address. | Ranks of one machine on different adapters would disagree about their route, and never meet. |
+| List the machine's addresses once, or remember the foreign ones. | An address that comes later causes the same disagreement. |
+| **One failing `bind` for each new peer.** | Chosen. It keeps nothing, so it cannot be out of date. |
+
+With `hub-cost --first-sender 64 --receives 256 --gap-ms 300 --rounds 3` on five netlab hosts of 64 ranks, the root took these µs for each sender. The machine, a Zen 5, was very busy, and the build had no LTO.
+
+| two runs each, in turns | first contact | the two later rounds |
+|---|---|---|
+| before | 100; 54 | 68, 71; 37, 57 |
+| after | 43; 36 | 56, 65; 37, 47 |
+
+**P5, nonces and replays are as they were,** since no packet, key or rule of the handshake changed. An introduction still echoes the nonce for handshake epoch 0, which serves once in an incarnation's life.
+Each direction's key still comes from both nonces and both incarnations. The question that is skipped only chooses between shared memory and the network, and its answer for a foreign address was always the network:
+an endpoint binds its address before it listens. The one exception is an address that has been taken from the machine since. A peer at another of its addresses then tries the network and fails, unless the other speaks first.
+
+**Not done.** If a join takes over 8.5 s, no introduction can be shown to be young enough, and every first contact takes the challenge. A tighter bound needs an event that follows the table's arrival
+at the receiver and precedes the sender's first packet, such as a barrier in `join`.
+
 ## The checks
 
 A third of the simulator's fault runs name every incarnation, a third half of them, and a third none. The planted bug `forgets_ended_sessions`
