@@ -24,6 +24,7 @@ class Domain : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
   int control(int command, void* argument);
 
   sennit::Domain& native() { return native_; }
+  const Settings& settings() const { return fabric_->native().settings(); }
   std::uint32_t api_version() const { return fabric_->api_version; }
   Address default_address() const { return plugin::default_address(fabric_->native(), address_format_); }
   /// FI_SOCKADDR_IN or FI_SOCKADDR_IN6.

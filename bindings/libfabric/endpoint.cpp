@@ -13,6 +13,7 @@
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/remote_memory.hpp"
 #include "bindings/libfabric/socket_address.hpp"
+#include "src/base/mpirun_stream.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -108,7 +109,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   atomic = &atomic_table;
   if ((info.caps & (FI_TAGGED | FI_MSG)) == 0) return;
   if (serves_mpi()) {
-    announced_.emplace(native_.address(), domain.client().survives_failures);
+    announced_.emplace(native_.address(), domain.settings(), domain.client().survives_failures);
   } else {
     announce_endpoint();
   }
@@ -132,6 +133,13 @@ void Endpoint::finish(Duration linger, bool left_open) {
   for (const Side* side : {&transmit_, &receive_}) {
     if (side->queue) side->queue->forget_canceled(label_);
   }
+}
+
+void Endpoint::show_finalizing() {
+  static std::byte sign{};
+  if (!announced_ || finalizing_) return;
+  finalizing_.emplace(domain_->native(), Bytes(&sign, 1),
+                      RegionOptions{.rights = Rights::read, .key = RegionKey{kFinalizingKey}});
 }
 
 int Endpoint::bind(::fid* other, std::uint64_t flags) {

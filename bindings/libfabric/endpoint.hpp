@@ -11,6 +11,7 @@
 #include "bindings/libfabric/mpi/excess_copies.hpp"
 #include "bindings/libfabric/mpi/probed_peers.hpp"
 #include "sennit/endpoint.hpp"
+#include "sennit/memory_region.hpp"
 
 namespace sennit::plugin {
 
@@ -34,6 +35,8 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   /// its endpoint has not finalized. It then leaves as by a crash, since its peers' receives outlast an orderly close.
   void finish(Duration linger, bool left_open = false);
   void disown_buffers() { native_.disown_buffers(); }
+  /// Lets `sennit mpirun` read that this rank waits in MPI_Finalize.
+  void show_finalizing();
 
   /// The library's endpoint, for posting to.
   sennit::Endpoint& native() {
@@ -161,6 +164,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   bool buffers_sends_;
   bool enabled_ = false;
   std::optional<AnnouncedRank> announced_;
+  std::optional<MemoryRegion> finalizing_;
   std::optional<AddressVector::Reader> receive_reader_, transmit_reader_;
   std::atomic_flag finished_;
 };

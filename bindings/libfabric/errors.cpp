@@ -1,6 +1,8 @@
 #include "bindings/libfabric/errors.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <cstring>
 
 #include "bindings/libfabric/provider.hpp"
@@ -12,6 +14,13 @@ int logged(int code, const std::exception& error) {
   // Clients routinely ask every provider for things that only some offer.
   log(code == FI_ENODATA ? FI_LOG_INFO : FI_LOG_WARN, error.what());
   return -code;
+}
+
+/// Clients would report it as a missing provider. This allocates nothing.
+void show_lack(const std::exception& error) {
+  std::array<char, kErrorTextBytes> text{};
+  std::snprintf(text.data(), text.size(), "memory or another resource is short: %s. Check `ulimit -a`", error.what());
+  show_once(text.data());
 }
 
 }  // namespace
@@ -26,8 +35,10 @@ int refuse_for_exception() noexcept {
   } catch (const Error& error) {
     // Clients would report these as a missing provider, and as an input/output error.
     if (error.code() == Errc::bad_setting || error.code() == Errc::system) show_once(error.what());
+    if (error.code() == Errc::out_of_resources) show_lack(error);
     return logged(to_fi_errno(error.code()), error);
   } catch (const std::bad_alloc& error) {
+    show_lack(error);
     return logged(FI_ENOMEM, error);
   } catch (const std::exception& error) {
     return logged(FI_EOTHER, error);

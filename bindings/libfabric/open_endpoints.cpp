@@ -51,6 +51,11 @@ void OpenEndpoints::cease_outlasting(void* context) {
   }
 }
 
+void OpenEndpoints::show_finalizing() {
+  const std::lock_guard lock(mutex_);
+  for (const Entry& entry : entries_) entry.endpoint->show_finalizing();
+}
+
 void OpenEndpoints::note_error_entry(const Completion& failure) {
   const std::lock_guard lock(mutex_);
   for (const Entry& entry : entries_) entry.endpoint->note_error_entry(failure);

@@ -23,6 +23,8 @@ class OpenEndpoints {
   bool remove(Endpoint& endpoint);
   /// Tells the endpoints of MPI that the program can no longer cancel the receive with this context.
   void cease_outlasting(void* context);
+  /// Tells them that the rank has long waited in MPI_Finalize.
+  void show_finalizing();
   /// Tells the endpoints that the client has read this entry.
   void note_error_entry(const Completion& failure);
   /// For libfabric to call as it shuts down, which is after the client's own exit handlers: those may still send.

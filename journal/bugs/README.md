@@ -263,7 +263,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 | [mpi_tests_share_session_folder](mpi_tests_share_session_folder.md) | fixed | Tests that started Open MPI 4 at the same time could hang |
 | [mpi_second_session_hangs](mpi_second_session_hangs.md) | open | On Open MPI 5, a second session can hang as it starts |
 | [mpirun_sends_default_key](mpirun_sends_default_key.md) | fixed | By default, `sennit mpirun` sent the job's key in the clear |
-| [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | open | An MPI job outlasts a machine that is lost after its last message |
+| [mpi_finalize_outlasts_lost_machine](mpi_finalize_outlasts_lost_machine.md) | fixed | An MPI job outlasts a machine that is lost after its last message |
 | [open_mpi_4_huge_accumulate_overruns](open_mpi_4_huge_accumulate_overruns.md) | fixed | On Open MPI 4, an accumulate of over 2 GiB crashed its target |
 | [ulfm_isendrecv_outlasts_dead_rank](ulfm_isendrecv_outlasts_dead_rank.md) | fixed | Under ULFM, `MPI_Isendrecv` waited for ever for a killed rank |
 | [ulfm_window_calls_succeed_at_dead_rank](ulfm_window_calls_succeed_at_dead_rank.md) | fixed | Under ULFM, gets, puts and atomics succeeded at a dead rank |

@@ -6,6 +6,6 @@
 
 **Cause.** Only the launcher waits for that machine. No operation names it, and its witness gives no signs of life yet.
 
-**State.** It is open. Signs of life throughout would send two lines a second from every rank through the launcher, and into the files of `--output-filename`. Short keepalives would end jobs for outages that nobody waits on.
+**Fix.** `sennit mpirun` [watches each machine](../mpi-lost-machines.md) through the library.
 
-**Test.** The scenario of this name is expected to fail.
+**Test.** The scenario of this name.

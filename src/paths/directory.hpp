@@ -14,7 +14,8 @@ struct Guests {
   std::vector<Address> addresses;  ///< In ascending order.
 };
 
-/// The addresses that the application has named: its address vector. Relays are chosen from it, and forward only to it.
+/// The addresses that the application has named: its address vector. Relays are chosen from it, and forward only to it
+/// and to their open sessions.
 class Directory {
  public:
   virtual ~Directory() = default;

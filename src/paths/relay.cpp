@@ -41,7 +41,10 @@ bool Relay::admits(const wire::Envelope& envelope, bool is_listed, Time now) {
 }
 
 void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) {
-  if (!admits(envelope, relay_pool_ && options_.directory->contains(envelope.via), now)) return;
+  // A caller that the application has not listed, such as a launcher, has shown by its session that it is of the job.
+  const bool is_known =
+      relay_pool_ && (options_.directory->contains(envelope.via) || client_.session_with(envelope.via));
+  if (!admits(envelope, is_known, now)) return;
   if (envelope != last_in_) {
     last_in_ = envelope;
     last_out_ = seal_onward(envelope, key_);

@@ -19,12 +19,18 @@ Pipe Pipe::open() {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
-Child::Child(std::vector<std::string> words, Streams streams, const char* remedy) {
+void replace_process(std::vector<std::string> words, const char* remedy) {
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);
   const std::string complaint = fmt::format("sennit: cannot run {}; {}", words.front(), remedy);
+  execvp(argv[0], argv.data());
+  std::perror(complaint.c_str());
+  _exit(127);
+}
+
+Child::Child(std::vector<std::string> words, Streams streams, const char* remedy) {
   std::signal(SIGCHLD, SIG_DFL);  // If our parent left it ignored, there would be no status to collect.
   id_ = fork();
   if (id_ < 0) throw_system_error("start " + words.front());
@@ -33,9 +39,7 @@ Child::Child(std::vector<std::string> words, Streams streams, const char* remedy
   if (streams.input >= 0) dup2(streams.input, STDIN_FILENO);
   if (streams.output >= 0) dup2(streams.output, STDOUT_FILENO);
   if (streams.errors >= 0) dup2(streams.errors, STDERR_FILENO);
-  execvp(argv[0], argv.data());
-  std::perror(complaint.c_str());
-  _exit(127);
+  replace_process(std::move(words), remedy);
 }
 
 Child::~Child() {

@@ -18,6 +18,9 @@ struct Pipe {
   FileDescriptor reading, writing;
 };
 
+/// Runs a program in this process. If it cannot, it says so, with the `remedy`, and exits with 127.
+[[noreturn]] void replace_process(std::vector<std::string> words, const char* remedy);
+
 /// A program that a command has started. It gets SIGTERM if the command dies, and is killed with this object.
 class Child {
  public:
@@ -26,7 +29,7 @@ class Child {
     int input = -1, output = -1, errors = -1;
   };
 
-  /// If the program cannot be run, the child says so, with the `remedy`, and exits with 127.
+  /// The child calls `replace_process`.
   Child(std::vector<std::string> words, Streams streams, const char* remedy);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;

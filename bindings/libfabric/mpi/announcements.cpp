@@ -16,8 +16,10 @@
 #include <mutex>
 #include <vector>
 
+#include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "sennit/status.hpp"
+#include "src/base/clock.hpp"
 #include "src/base/file_descriptor.hpp"
 #include "src/base/mpirun_stream.hpp"
 
@@ -55,6 +57,13 @@ Address own_address;
 
 void announce(std::string_view news) {
   if (!announcement().empty()) write_announcement(launcher, announcement(), news);
+}
+
+void announce_as_needed(const Settings& settings) {
+  std::string adapters = settings.interface;
+  std::erase(adapters, ' ');
+  announce(fmt::format("needed {} {} {} {}", own_address.to_string(), to_seconds(settings.peer_timeout),
+                       adapters.empty() ? "-" : adapters, name_own_rank()));
 }
 
 void tell_witness() {
@@ -112,13 +121,14 @@ void start_witness() {
 
 void announce_endpoint() { announce("opened"); }
 
-AnnouncedRank::AnnouncedRank(const Address& own, bool survives_failures) {
+AnnouncedRank::AnnouncedRank(const Address& own, const Settings& settings, bool survives_failures) {
   static std::once_flag joined;
   std::call_once(joined, [&] {
     if (announcement().empty()) return;
     own_address = own;
     start_witness();
     on_exit([](int status, void*) { announce_exit(status); }, nullptr);
+    if (!survives_failures) announce_as_needed(settings);
   });
   ++open_endpoints;
   const char* const wrapper = std::getenv("FI_SENNIT_WRAPPER_NAME");

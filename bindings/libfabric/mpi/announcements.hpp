@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sennit/address.hpp"
+#include "sennit/settings.hpp"
 
 namespace sennit::plugin {
 
@@ -17,7 +18,7 @@ void announce_endpoint();
 /// none left.
 class AnnouncedRank {
  public:
-  AnnouncedRank(const Address& own, bool survives_failures);
+  AnnouncedRank(const Address& own, const Settings& settings, bool survives_failures);
   AnnouncedRank(const AnnouncedRank&) = delete;
   AnnouncedRank& operator=(const AnnouncedRank&) = delete;
   ~AnnouncedRank();

@@ -57,6 +57,10 @@ std::string host_of(const Address& address) try {
   return host_text(address);
 }
 
+std::string name_rank(std::optional<int> rank, const std::string& host) {
+  return fmt::format("{} on host {}", rank ? fmt::format("MPI rank {}", *rank) : "a process", host);
+}
+
 void explain_exit(std::string_view why) {
   const std::optional<int> rank = own_rank();
   fmt::print(stderr, "{}: {}, so {} exits.\n", kName, why, rank ? fmt::format("rank {}", *rank) : "this rank");
@@ -87,10 +91,8 @@ std::optional<int> rank_at(const Address& address) {
   return found != ranks.end() ? found->second : std::nullopt;
 }
 
-std::string name_rank_at(const Address& address) {
-  const std::optional<int> rank = rank_at(address);
-  return fmt::format("{} on host {}", rank ? fmt::format("MPI rank {}", *rank) : "a process", host_of(address));
-}
+std::string name_rank_at(const Address& address) { return name_rank(rank_at(address), host_of(address)); }
+std::string name_own_rank() { return name_rank(own_rank(), look_up_host(Address::ipv4(INADDR_LOOPBACK, 0))); }
 
 std::string explain_to_mpi_user(std::string_view failure, Errc cause, const Address& peer) {
   std::string text(failure);

@@ -19,6 +19,7 @@ std::optional<int> rank_at(const Address& address);
 
 /// Such as "MPI rank 3 on host b.example.org".
 std::string name_rank_at(const Address& address);
+std::string name_own_rank();
 
 /// Whether a longer peer timeout might have avoided the failure.
 inline bool is_outage(Errc cause) {

@@ -63,6 +63,7 @@ void repair(const Version& version, bool has_mtl) {
   }
   selected_pml = find_pml("mca_pml", version);
   if (has_mtl) stage_all_to_all();
+  if (has_mtl && !announcement().empty()) show_long_finalizing();
   if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
       windows != nullptr && kSeries4.contain(version))
     repair_osc_pt2pt(static_cast<void**>(windows));

@@ -40,6 +40,9 @@ void note_lost_access(std::optional<int> rank);
 /// Keeps the daemons of Open MPI 5 alive when processes spawn others, or connect to them.
 void connect_by_fences();
 
+/// No repair: lets `sennit mpirun` find out that MPI_Finalize waits for the launcher's barrier.
+void show_long_finalizing();
+
 /// No repair, but a faster MPI_Alltoall.
 void stage_all_to_all();
 

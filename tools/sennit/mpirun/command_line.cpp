@@ -143,10 +143,14 @@ Words open_mpi_exports() {
   return flags;
 }
 
-Words for_open_mpi(int version, const Words& arguments) {
-  // A site's list of providers must not hide ours. The ranks' other clients of libfabric may need the rest.
+// A site's list of providers must not hide ours. The ranks' other clients of libfabric may need the rest.
+void add_to_listed_providers() {
   if (const char* const listed = std::getenv("FI_PROVIDER"); listed != nullptr && *listed != 0 && *listed != '^')
     setenv("FI_PROVIDER", fmt::format("sennit,{}", listed).c_str(), 1);
+}
+
+Words for_open_mpi(int version, const Words& arguments) {
+  add_to_listed_providers();
   Words words{"mpirun"};
   for (const auto& [name, value] : open_mpi_parameters(version, arguments)) {
     // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.
@@ -175,13 +179,24 @@ Words for_open_mpi(int version, const Words& arguments) {
   return words;
 }
 
+constexpr std::pair<const char*, const char*> kMpichVariables[] = {
+    // An MPICH that is built with both prefers UCX.
+    {"MPIR_CVAR_CH4_NETMOD", "ofi"},
+    // Its receive into several blocks can crash after a matched probe from any rank.
+    {"MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"}};
+
+bool is_of_mpich(const std::string& version) { return version.starts_with("HYDRA"); }
+
+int series_in(const std::string& version) {
+  const char* const digits = std::strpbrk(version.c_str(), "123456789");
+  return digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0;
+}
+
 /// MPICH's launcher sends its whole environment to the ranks, in the clear, unless it is told not to.
 Words for_mpich(const Words& arguments) {
   setenv("FI_PROVIDER", "sennit", 1);
-  // An MPICH that is built with both prefers UCX.
-  Words words{"mpirun", "-genv", "MPIR_CVAR_CH4_NETMOD", "ofi"};
-  // Its receive into several blocks can crash after a matched probe from any rank.
-  words.insert(words.end(), {"-genv", "MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"});
+  Words words{"mpirun"};
+  for (const auto& [name, value] : kMpichVariables) words.insert(words.end(), {"-genv", name, value});
   for (const std::string& name : own_variables()) {
     // Any user can read a command line.
     if (!holds_key(name) && !name.starts_with(kMpirunKeyVariable))
@@ -203,10 +218,26 @@ CommandLine command_line(const Words& arguments, const Settings& settings) {
     setenv(kKeyExportedVariable, "1", 1);
   }
   const std::string version = version_line();
-  if (version.starts_with("HYDRA")) return {for_mpich(arguments), false};
-  const char* const digits = std::strpbrk(version.c_str(), "123456789");
-  return {for_open_mpi(digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0, arguments),
-          !may_outlast_crashes(arguments)};
+  if (is_of_mpich(version)) return {for_mpich(arguments), false};
+  return {for_open_mpi(series_in(version), arguments), !may_outlast_crashes(arguments)};
+}
+
+// A site's own choice of components would take the job off Sennit without a word, so it does not stand.
+void set_variables_for_srun() {
+  const std::string version = version_line();
+  if (version.empty()) {
+    throw Error(Errc::bad_setting, "cannot tell which MPI the program uses: put that MPI's mpirun on the PATH");
+  }
+  setenv("SLURM_MPI_TYPE", is_of_mpich(version) ? "pmi2" : "pmix", 0);
+  setenv("SLURM_KILL_BAD_EXIT", "1", 0);
+  if (is_of_mpich(version)) {
+    setenv("FI_PROVIDER", "sennit", 1);
+    for (const auto& [name, value] : kMpichVariables) setenv(name, value, 1);
+    return;
+  }
+  add_to_listed_providers();
+  for (const auto& [name, value] : open_mpi_parameters(series_in(version), {}))
+    setenv(fmt::format("OMPI_MCA_{}", name).c_str(), value, 1);
 }
 
 }  // namespace sennit::tool

@@ -17,4 +17,7 @@ struct CommandLine {
 /// that this mpirun must inherit. Throws `Error` if the job would send its key for encryption in the clear.
 CommandLine command_line(const std::vector<std::string>& arguments, const Settings& settings);
 
+/// Sets the same choices as variables, for the ranks that srun starts. Throws `Error` if there is no mpirun to ask.
+void set_variables_for_srun();
+
 }  // namespace sennit::tool

@@ -16,10 +16,6 @@
 namespace sennit::tool {
 namespace {
 
-Secret make_key(std::string_view nonce) try { return key_file_mixed_with(nonce); } catch (const Error&) {
-  return Secret::generate();  // All ranks then ask for it.
-}
-
 /// Returns 0 or an `errno`.
 int send_key(const FileDescriptor& socket, const Digest& encrypted_key) {
   return send(socket.get(), encrypted_key.data(), encrypted_key.size(), MSG_NOSIGNAL) >= 0 ? 0 : errno;
@@ -35,6 +31,7 @@ KeySender::KeySender(const Settings& settings) : peer_timeout_(settings.peer_tim
   // A command that runs under `sennit run` may have the key of that.
   const std::string chosen =
       settings.key.empty() ? bootstrap::process_environment(bootstrap::kKeyVariable) : settings.key;
+  key_text_ = chosen;
   if (!chosen.empty() && !settings.encrypt) {
     setenv(kKeyExportedVariable, "1", 1);
     return;
@@ -43,7 +40,13 @@ KeySender::KeySender(const Settings& settings) : peer_timeout_(settings.peer_tim
   for (const char* name : {kChosenKeyVariable, bootstrap::kKeyVariable}) {
     if (std::getenv(name) != nullptr) setenv(name, "", 1);
   }
-  offer_.emplace(chosen.empty() ? make_key(nonce) : Secret::from_text(chosen), nonce, !chosen.empty());
+  try {
+    offer_.emplace(chosen.empty() ? key_file_mixed_with(nonce) : Secret::from_text(chosen), nonce, !chosen.empty());
+  } catch (const Error&) {
+    const std::string drawn = generate_key_text();  // All ranks then ask for it.
+    offer_.emplace(Secret::from_text(drawn), nonce, false);
+    if (settings.encrypt) key_text_ = drawn;
+  }
   setenv(kKeyOfferVariable, offer_->text().c_str(), 1);
 }
 

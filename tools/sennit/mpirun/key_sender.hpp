@@ -15,6 +15,9 @@ class KeySender {
   /// empties those that hold a key, since launchers send them in the clear.
   explicit KeySender(const Settings& settings);
 
+  /// The `Settings::key` with which this process has the ranks' key.
+  const std::string& key_text() const { return key_text_; }
+
   /// Begins to answer this announcement, if it is a request. A rank asks again if the answer is lost.
   /// Throws `Error` once this machine has refused to send to any address of a rank for a peer timeout.
   void take(std::string_view news);
@@ -31,6 +34,7 @@ class KeySender {
   int begin_delivery(const KeyOffer::Answer& answer, const Address& to);
 
   Duration peer_timeout_;
+  std::string key_text_;
   std::map<std::vector<Address>, Time> refused_since_;  ///< By the addresses of a rank.
   std::optional<KeyOffer> offer_;
   std::deque<Delivery> deliveries_;

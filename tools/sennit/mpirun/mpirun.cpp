@@ -72,7 +72,10 @@ int run(std::vector<std::string> arguments) {
   forward_signals(child.id());
   bool has_ended = false;
   try {
-    has_ended = relay(errors.reading, roster, keys);
+    Settings of_ranks = settings;
+    of_ranks.key = keys.key_text();
+    MachineWatch machines(std::move(of_ranks));
+    has_ended = relay(errors.reading, roster, keys, machines);
   } catch (const Error&) {
     child.stop(kTimeToKillRanks);
     throw;
@@ -98,6 +101,32 @@ int run(std::vector<std::string> arguments) {
   return 1;
 }
 
+void pass_arguments_on(CLI::App& app, int (*command)(std::vector<std::string>)) {
+  app.prefix_command();
+  app.set_help_flag();  // The program's own -h must reach it.
+  app.callback([&app, command] {
+    const std::vector<std::string> arguments = app.remaining();
+    if (arguments.empty() || arguments.front() == "--help" || arguments.front() == "-h") throw CLI::CallForHelp();
+    if (const int status = command(arguments); status != 0) throw CLI::RuntimeError(status);
+  });
+}
+
+// Slurm sends the environment to the ranks, and itself ends the step if a rank fails or a node is found down.
+[[noreturn]] void run_under_srun(std::vector<std::string> words) {
+  setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
+  setenv("FI_SENNIT_MPI", "1", 1);
+  set_variables_for_srun();
+  words.insert(words.begin(), "srun");
+  replace_process(std::move(words), "put Slurm's commands on the PATH");
+}
+
+const Command kSrun("srun", "Start an Open MPI or MPICH job on Sennit with Slurm's srun", [](CLI::App& app) {
+  app.footer(
+      "All arguments go to srun, with the variables that select Sennit in the MPI whose mpirun is on the PATH:\n"
+      "  sennit srun -N 4 -n 32 PROGRAM");
+  pass_arguments_on(app, [](std::vector<std::string> arguments) -> int { run_under_srun(std::move(arguments)); });
+});
+
 const Command kMpirun(
     "mpirun", "Start an Open MPI or MPICH job on Sennit, and fail if it takes another transport", [](CLI::App& app) {
       app.footer(
@@ -106,13 +135,7 @@ const Command kMpirun(
           "Every SENNIT_* and FI_* variable is passed on to the ranks. SENNIT_KEY reaches them encrypted.\n"
           "A send completes only once it is delivered, unless MPI injects it. With\n"
           "--buffered-sends as the first argument, one of up to 64 KiB completes once it is copied.");
-      app.prefix_command();
-      app.set_help_flag();  // The program's own -h must reach it.
-      app.callback([&app] {
-        const std::vector<std::string> arguments = app.remaining();
-        if (arguments.empty() || arguments.front() == "--help" || arguments.front() == "-h") throw CLI::CallForHelp();
-        if (const int status = run(arguments); status != 0) throw CLI::RuntimeError(status);
-      });
+      pass_arguments_on(app, run);
     });
 
 }  // namespace

@@ -27,13 +27,14 @@ bool is_output_drained() {
 
 }  // namespace
 
-bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys) {
+bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys, MachineWatch& machines) {
   using Clock = std::chrono::steady_clock;
   AnnouncementFilter filter(
       kAnnouncement,
       [&](std::string_view news) {
         roster.take(news);
         keys.take(news);
+        machines.take(news);
       },
       [&](std::string_view line) {
         if (line.ends_with(kLostDaemon)) roster.note_lost_daemon();
@@ -47,6 +48,7 @@ bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys) {
     since_look += Clock::now() - began;
     if (constexpr std::chrono::milliseconds kTick(kTickMs); since_look >= kTick) {
       since_look = {};
+      machines.look(roster);
       const bool is_drained = is_output_drained();
       if (is_drained) roster.pass(kTick);
       since_over = is_drained && roster.is_over() ? since_over + kTick : Clock::duration{};

@@ -5,12 +5,13 @@
 #include "base/file_descriptor.hpp"
 #include "base/mpirun_stream.hpp"
 #include "mpirun/key_sender.hpp"
+#include "mpirun/machine_watch.hpp"
 #include "mpirun/roster.hpp"
 
 namespace sennit::tool {
 
-/// Passes mpirun's standard error on to ours, and the announcements in it to `roster` and `keys`. Returns true once
+/// Passes mpirun's standard error on to ours, and the announcements in it to the other arguments. Returns true once
 /// mpirun has ended, or false if it still runs although the job is over.
-bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys);
+bool relay(const FileDescriptor& errors, Roster& roster, KeySender& keys, MachineWatch& machines);
 
 }  // namespace sennit::tool

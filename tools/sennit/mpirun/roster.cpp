@@ -38,6 +38,17 @@ void Roster::take(std::string_view news) {
   rank.is_said_over |= event == "over";
 }
 
+// Signs of life are due from then on.
+void Roster::note_closed(const std::string& name) {
+  if (const auto found = ranks_.find(name); found != ranks_.end() && found->second.is_watched)
+    found->second.alive_at = now_;
+}
+
+void Roster::note_lost_machine(std::string_view reason) {
+  fmt::print(stderr, "sennit: {}.\n", reason);
+  has_lost_machine_ = true;
+}
+
 void Roster::pass(Duration time) {
   now_ += time;
   for (const auto& [name, rank] : ranks_) {
@@ -62,8 +73,9 @@ bool Roster::is_fatal(const Rank& rank) const {
 
 bool Roster::is_over() const {
   if (abort_status_) return true;
-  bool has_failure = false, has_work = false, has_saver = false;
+  bool has_failure = false, has_work = false, has_saver = false, is_any_told = false;
   for (const auto& [name, rank] : ranks_) {
+    is_any_told |= rank.saw_outage;
     if (is_over(rank) && is_fatal(rank)) return true;
     const bool is_lost =
         !is_over(rank) && (is_long_ago(rank.alive_at) || (rank.is_declared_failed && !rank.has_exited));
@@ -72,6 +84,7 @@ bool Roster::is_over() const {
     has_work = true;
     has_saver |= rank.saw_outage || rank.alive_at;
   }
+  if (has_lost_machine_ && !is_any_told && !has_saver) return true;
   // By then, whoever waited for the silent rank has been told too. The rest may wait for ever for those that have left.
   return (has_failure && !has_work) || (is_long_ago(abandoned_at_) && !has_saver);
 }
@@ -84,7 +97,7 @@ int Roster::status_of_survivor(const Rank& rank) const {
 
 int Roster::status(int launchers) const {
   if (abort_status_) return std::max(*abort_status_, 1);
-  bool is_finished = !has_lost_daemon_, has_failure_under_ulfm = false;
+  bool is_finished = !has_lost_daemon_ && !has_lost_machine_, has_failure_under_ulfm = false;
   std::optional<int> highest;
   for (const auto& [name, rank] : ranks_) {
     if (rank.ends_job) return 1;

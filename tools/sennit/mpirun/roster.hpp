@@ -6,6 +6,7 @@
 //
 //     opened                              a client other than MPI uses the plug-in
 //     joined RANK ADDRESS ULFM WRAPPER    MPI has opened an endpoint; ULFM is 0 or 1
+//     needed RANK SECONDS INTERFACE NAME  without ULFM: its peer timeout and its adapters or "-", for `MachineWatch`
 //     ended RANK                          the rank has lost a message, and exits
 //     outage RANK                         its program has been told of a silent peer
 //     failed ADDRESS TEXT                 under ULFM, a rank has declared this one failed
@@ -37,6 +38,10 @@ class Roster {
   void pass(Duration time);
   /// The launcher has said that it ends the job for want of a daemon.
   void note_lost_daemon() { has_lost_daemon_ = true; }
+  /// The rank is known to have closed its endpoint, though it may not have been heard to say so.
+  void note_closed(const std::string& name);
+  /// The job cannot finish, for this reason. Ranks that have been told of the outage may still save their work.
+  void note_lost_machine(std::string_view reason);
 
   /// Whether a rank uses Sennit. One is enough, since MPI ends a job whose ranks choose different transports.
   bool uses_sennit() const { return uses_sennit_; }
@@ -68,7 +73,7 @@ class Roster {
   Duration peer_timeout_;
   Duration now_{};
   std::optional<Duration> abandoned_at_;  ///< When the first rank that had seen an outage was over.
-  bool uses_sennit_ = false, has_lost_daemon_ = false;
+  bool uses_sennit_ = false, has_lost_daemon_ = false, has_lost_machine_ = false;
   std::optional<int> abort_status_;
   std::map<std::string, Rank> ranks_;
   std::map<std::string, std::string> owners_;  ///< The rank of each endpoint's address.

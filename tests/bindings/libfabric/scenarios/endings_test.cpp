@@ -259,10 +259,7 @@ static const Scenarios kTable{
       control last_moment 0 none
       last_moment '[1-9]*' $1
     )sh"},
-    {.name = "mpi_finalize_outlasts_lost_machine",
-     .versions = {kDebian, kOpenMpi5, kMpich},
-     .open = "No operation waits for the lost machine",
-     .script = R"sh(
+    {.name = "mpi_finalize_outlasts_lost_machine", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
       . "$here/last_moment.sh"
       control last_moment 0 none unsent
       last_moment '[1-9]*' cut unsent

@@ -73,6 +73,16 @@ static const Scenarios kTable{
         *) ends FAILED 0; has 1 'the job has failed with status [13]' ;;
       esac
     )sh"},
+    {.name = "one_line_sets_mpi_up_under_srun", .versions = {kDebian, kOpenMpi5, kMpich}, .script = R"sh(
+      . "$here/slurm.sh"
+      . "$project/tests/bindings/libfabric/scenarios/mpi.sh"
+      from=$here compile steps
+      cluster 2
+      touch go
+      unset FI_PROVIDER_PATH
+      FI_SENNIT_REPORT=1 passes ^finished slurm timeout 60 "$sennit" srun -N 2 -n 2 $program
+      has + 'sennit: endpoint .* closed.* sessions_opened'
+    )sh"},
     {.name = "mpi_job_has_true_record",
      .cases = {"finish", "crash", "notice", "lost_node", "lost_batch_host"},
      .script = R"sh(
