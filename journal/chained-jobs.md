@@ -41,7 +41,7 @@ An earlier run of 320 jobs from seed 2001, before copies said whether they are f
 ## What is left
 
 In job 8 of seed 3025, all members were killed together with a spare. The spare's restart never learned that the job was gone. Its `join` timed out after the trial's 60 s, and `sennit run` restarted it again.
-So the launcher would have stayed for one timeout for each restart, and the trial reported a hang. No data is at risk. That is not fixed.
+So the launcher would have stayed for one timeout for each restart, and the trial reported a hang. No data was at risk. Only members wrote a record for their restarts, so a spare's restart knew nobody to ask. A spare now writes one too: see the scenario `restarted_spare_outlives_killed_job`.
 
 A crash or power cut between a token's removal and its arrival still loses it. The next job may then need `may_lack_disks`, and the trial would report that.
 Closing the gap takes two half tokens that count only together, and so a change of the format and of the model.

@@ -73,10 +73,23 @@ bool ContactPoints::follow(const Rejoined& referral) {
   return true;
 }
 
+void ContactPoints::record(const Request& current) {
+  if (!current.members.empty()) record_.write({root_, local_.ip, {current.epoch, current.members, current.job}});
+}
+
+// Its restart can then find out that the members are gone, when no contact point is left either. A founder may yet
+// start over in a later job, and so may a spare that has taken a loopback address by mistake.
+void ContactPoints::record_as_spare() {
+  const membership::View* const view = membership_.view().get();
+  if (view == nullptr || !view->is_elastic() || membership_.self().slot < shape_.first_size) return;
+  if (view->members.empty() || is_loopback(local_) != is_loopback(view->members.front().monitor)) return;
+  if (std::exchange(recorded_view_, view->number) != view->number) record(announcement());
+}
+
 void ContactPoints::enter_view() {
   const membership::View& view = *membership_.view();
   const Request current = announcement();
-  if (!current.members.empty()) record_.write({root_, local_.ip, {view.number, current.members, view.job}});
+  record(current);
   using enum bootstrap::RankRecord::Standing;
   if (view.is_elastic()) record_.note(view.phase == membership::Phase::halted ? halted : running);
   if (view.number == 0) root_machine_ = view.members.front().monitor.ip;
@@ -97,6 +110,7 @@ Time ContactPoints::keep_pulse(Time now) {
 
 Time ContactPoints::run(Time now) {
   if (membership_.standing() == Membership::Standing::candidate) {
+    record_as_spare();
     // The job's own server says in answer to an arrival whether the job is running. It has enough to do while all
     // start.
     if (local_ == root_ && !inquires_at_root_) return kNever;

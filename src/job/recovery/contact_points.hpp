@@ -69,6 +69,8 @@ class ContactPoints {
   /// Introduces a replacement to these members. Returns false if they are of another job, or older than those that it
   /// has.
   bool follow(const bootstrap::Rejoined& referral);
+  void record(const bootstrap::Request& current);
+  void record_as_spare();
   void enter_view();
   bool calls_for_replacements() const;
   /// Announces the job on the machines whose proof a minority lacks. Returns when to call it again.
@@ -98,7 +100,7 @@ class ContactPoints {
   decltype(Address::ip) root_machine_;
   std::optional<bootstrap::BootstrapServer> server_;
   std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
-  std::optional<std::uint32_t> announced_view_;
+  std::optional<std::uint32_t> announced_view_, recorded_view_;
   std::optional<bootstrap::Refusal> refusal_;
   bool inquires_at_root_ = false, referred_ = false;
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.

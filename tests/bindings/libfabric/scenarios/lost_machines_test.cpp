@@ -22,7 +22,7 @@ static const Scenarios kTable{
           wait $!
           is $? 1
           exit ;;
-        pause) netlab on 2 pkill -STOP -x shots; sleep 13; netlab on 2 pkill -CONT -x shots ;;
+        pause) id=$(netlab on 2 pgrep -x shots); control netlab on 2 kill -STOP $id; sleep 13; netlab on 2 kill -CONT $id ;;
         detour) netlab cut 0 2; sleep 13; netlab heal ;;
         longer_timeout) netlab cut 2; sleep 13; netlab heal ;;
       esac

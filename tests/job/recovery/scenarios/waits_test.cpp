@@ -86,6 +86,24 @@ static const sennit::test::Scenarios kTable{
       must await 40 3 'of 3 goes on in epoch [1-9]'
     )sh"},
 
+    {.name = "restarted_spare_outlives_killed_job", .script = R"sh(
+      lab 3
+      for host in 0 1 2; do
+        restarts=$((host == 2 ? 3 : 0))
+        netlab on $host timeout 60 "$sennit" run --nodes 3 --node-rank $host --root h0:7000 -n 3 --start-with 2 --begin \
+          --restart $restarts -- "$python" "$here/meets_spare.py" >>$log 2>&1 &
+      done
+      control await 40 2 '^has a spare'
+      sleep 1 # The spare takes in the view that it has been sent.
+      signal() { control netlab on $2 kill -$1 $(netlab on $2 pgrep -x "$3"); }
+      signal STOP 2 python3
+      for host in 0 1; do signal KILL $host sennit; done
+      signal KILL 2 python3
+      wait $!
+      is $? 1
+      has 1 'restarting it'
+      has + 'its members have all exited'
+    )sh"},
     {.name = "paused_spare_fails_finished_job", .script = R"sh(
       lab 3
       machines 3 7000 75 -n 3 --start-with 2 --begin -- "$python" "$here/spares.py" >>"$log" 2>&1

@@ -36,7 +36,7 @@ ends() {
 }
 
 # Faults.
-signal_rank() { control netlab on "$2" pkill "-$1" -n -x "${3:-python3}"; }
+signal_rank() { control netlab on "$2" kill "-$1" "$(netlab on "$2" pgrep -n -x "${3:-python3}")"; }
 # lose HOST: it falls silent, and its processes are gone.
 lose() { control netlab cut "$1"; control kill -KILL "$(<"/run/netlab/$NETLAB/h$1.pid")"; }
 
