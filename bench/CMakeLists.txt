@@ -5,6 +5,8 @@ add_subdirectory(attacker)
 add_executable(delay-line delay_line.cpp)
 target_link_libraries(delay-line PRIVATE Threads::Threads)
 
+add_library(stock_buffers MODULE stock_buffers.cpp)
+
 add_executable(pingpong python/pingpong.cpp)
 target_link_libraries(pingpong PRIVATE Sennit::sennit)
 

@@ -12,7 +12,10 @@
 namespace sennit::udp {
 
 ArrivalReader::ArrivalReader(const Socket& socket, bool reads_bounces)
-    : descriptor_(socket.descriptor()), bounces_(socket.bounces()), reads_bounces_(reads_bounces) {
+    : descriptor_(socket.descriptor()),
+      spares_(socket.spares()),
+      bounces_(socket.bounces()),
+      reads_bounces_(reads_bounces) {
   for (std::size_t i = 0; i < kBatch; ++i) {
     MessageStorage& storage = storage_[i];
     messages_[i].msg_hdr = {
@@ -51,7 +54,25 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   return count;
 }
 
+[[gnu::noinline]] long ArrivalReader::fill_from_spares(std::size_t slots) {
+  ArrivalOrder order(spares_, bounces_);
+  std::size_t filled = 0;
+  while (filled < slots) {
+    const int socket = order.next();
+    if (socket < 0) break;
+    const ssize_t size = ::syscall(SYS_recvmsg, socket, &messages_[filled].msg_hdr, 0);
+    if (size >= 0) {
+      messages_[filled++].msg_len = size;
+    } else if (errno != EAGAIN) {
+      bounces_.suspect();
+      break;
+    }
+  }
+  return static_cast<long>(filled);
+}
+
 long ArrivalReader::fill(std::size_t slots) {
+  if (!spares_.empty()) return fill_from_spares(slots);
   if (slots != 1) return ::syscall(SYS_recvmmsg, descriptor_, messages_.data(), slots, 0, nullptr);
   const ssize_t size = ::syscall(SYS_recvmsg, descriptor_, &messages_[0].msg_hdr, 0);
   messages_[0].msg_len = size;

@@ -35,9 +35,11 @@ class ArrivalReader {
 
   /// Reads up to `slots` arrivals from the socket, and returns what `recvmmsg` does.
   long fill(std::size_t slots);
+  long fill_from_spares(std::size_t slots);
   void describe(std::size_t index, Arrival& arrival);
 
   int descriptor_;
+  const SpareSockets& spares_;
   Bounces& bounces_;
   bool reads_bounces_;
   ArrivalClock clock_{wall_clock_offset()};

@@ -15,13 +15,15 @@ namespace sennit::udp {
 /// How many source ports an endpoint may send from. With 30% of all flows broken, all of them fail towards one peer in
 /// 15,000.
 inline constexpr std::size_t kFlows = 16;
+/// See spare_sockets.hpp.
+inline constexpr std::size_t kMostSpareSockets = 32;
 
 class Bounces {
  public:
   /// Asks the kernel to queue ICMP errors for this socket. Without this call no bounces are seen.
   static void enable(int descriptor, const Address& local);
   void set_own_address(const Address& own) { own_ = own; }
-  /// Has the errors of a further flow's socket read too. Only the thread that sends may call it, once for each flow.
+  /// Has the errors of a further socket read too. Only the thread that sends may call it, once for each flow or spare.
   void add_flow(int descriptor) {
     flows_[flow_count_.load(std::memory_order_relaxed)] = descriptor;
     flow_count_.fetch_add(1, std::memory_order_release);
@@ -38,7 +40,7 @@ class Bounces {
   std::optional<Arrival> next_of(int descriptor, Bytes space);
 
   Address own_;
-  std::array<int, kFlows> flows_{};
+  std::array<int, kFlows + kMostSpareSockets> flows_{};
   std::atomic<std::size_t> flow_count_ = 0;
   std::atomic<bool> suspected_ = false;
 };

@@ -23,6 +23,8 @@ namespace {
 constexpr std::size_t kLargestMtu = 9000;         // Loopback allows more, but then one lost packet is a whole burst.
 constexpr std::size_t kLargestBurstPackets = 64;  // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr std::size_t kLargestBurstPieces = 256;
+// Chance fills one spare socket long before all, so two count as one. See journal/stock-kernels.md.
+constexpr std::size_t kSparesForOne = 2;
 constexpr std::uint16_t kDiscardPort = 9;
 constexpr Duration kPauseWithoutFreePort = std::chrono::seconds(1);  // Each try goes through the whole range.
 
@@ -51,6 +53,19 @@ int read_option(int descriptor, int level, int name) {
   int value = 0;
   socklen_t size = sizeof value;
   return ::getsockopt(descriptor, level, name, &value, &size) == 0 ? value : 0;
+}
+
+/// With CAP_NET_ADMIN the size is not bounded by net.core.rmem_max.
+bool size_receive_buffer(int descriptor, int bytes) {
+  return set_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, bytes) ||
+         set_option(descriptor, SOL_SOCKET, SO_RCVBUF, bytes);
+}
+
+std::uint32_t drops_of(int descriptor) {
+  std::uint32_t figures[SK_MEMINFO_VARS]{};
+  socklen_t size = sizeof figures;
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, figures, &size);
+  return figures[SK_MEMINFO_DROPS];
 }
 
 /// Opens a UDP socket whose packets are ECN-capable, so that a switch may mark them where it would have dropped them.
@@ -118,17 +133,39 @@ void Socket::bind(std::uint16_t port) {
 std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
   const int bytes = static_cast<int>(std::min<std::size_t>(wanted_bytes, INT_MAX / 2));
   set_option(descriptor(), SOL_SOCKET, SO_SNDBUF, bytes);
-  // With CAP_NET_ADMIN the size is not bounded by net.core.rmem_max.
-  if (!set_option(descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, bytes))
-    set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, bytes);
+  size_receive_buffer(descriptor(), bytes);
   return read_option(descriptor(), SOL_SOCKET, SO_RCVBUF);
 }
 
+void Socket::add_room(std::size_t wanted_bytes) {
+  const int buffer_bytes = read_option(descriptor(), SOL_SOCKET, SO_RCVBUF) / 2;
+  const std::size_t shortfall = wanted_bytes / std::max(buffer_bytes, 1);
+  // We would replace the program by which a flow yields its port, and that flow may outlive us.
+  if (shortfall < 2 || (address_lock_ && use_of(address_.port) == PortUse::flow)) return;
+  if (!address_lock_) address_lock_ = lock_address(address_);
+  if (!address_lock_ || !set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT)) return;
+  spares_ = SpareSockets(descriptor(), shortfall * kSparesForOne, [&] { return open_spare(buffer_bytes); });
+  set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, spares_.empty() ? 0 : 1);
+  for (const FileDescriptor& spare : spares_.all()) bounces_.add_flow(spare.get());
+  limits_.receive_bytes = std::max(limits_.receive_bytes, limits_.receive_bytes * spares_.all().size() / kSparesForOne);
+}
+
+FileDescriptor Socket::open_spare(int buffer_bytes) const {
+  FileDescriptor spare = open_socket(address_);
+  const SocketAddress local = SocketAddress::from(address_);
+  const bool opened = size_receive_buffer(spare.get(), buffer_bytes) &&
+                      set_option(spare.get(), SOL_SOCKET, SO_TIMESTAMPNS) &&
+                      (!merges_ || set_option(spare.get(), SOL_UDP, UDP_GRO)) &&
+                      // The kernel learns a path's MTU through whichever socket it gives the ICMP message.
+                      forbid_fragments(spare.get(), address_) && set_option(spare.get(), SOL_SOCKET, SO_REUSEPORT) &&
+                      ::bind(spare.get(), &local.generic, local.size()) == 0;
+  return opened ? std::move(spare) : FileDescriptor();
+}
+
 std::uint64_t Socket::drops() const {
-  std::uint32_t figures[SK_MEMINFO_VARS]{};
-  socklen_t size = sizeof figures;
-  getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, figures, &size);
-  return figures[SK_MEMINFO_DROPS];
+  std::uint64_t drops = drops_of(descriptor());
+  for (const FileDescriptor& spare : spares_.all()) drops += drops_of(spare.get());
+  return drops;
 }
 
 FileDescriptor Socket::open_on_same_port() const {
@@ -140,7 +177,7 @@ FileDescriptor Socket::open_on_same_port() const {
   // SO_REUSEPORT shares a port only among the sockets of one user. With SO_REUSEADDR anybody could bind it meanwhile,
   // and would then be given our packets.
   const auto share_port = [&](bool share) {
-    return set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, share) &&
+    return set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, share || !spares_.empty()) &&
            set_option(second.get(), SOL_SOCKET, SO_REUSEPORT, share);
   };
   // A connected socket still sends wherever it is told to, but gets no packet from anywhere else.

@@ -7,6 +7,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/interface.hpp"
 #include "providers/udp/bounces.hpp"
+#include "providers/udp/spare_sockets.hpp"
 #include "sennit/datagram_provider.hpp"
 
 namespace sennit::udp {
@@ -28,7 +29,12 @@ class Socket {
   /// Binds where the settings say, or throws `Error` with the remedy.
   explicit Socket(const Settings& settings);
 
+  /// Opens `SpareSockets` if the kernel has given far less room than `wanted_bytes`.
+  void add_room(std::size_t wanted_bytes);
+
   int descriptor() const { return descriptor_.get(); }
+  const SpareSockets& spares() const { return spares_; }
+  int wait_descriptor() const { return spares_.empty() ? descriptor() : spares_.wait_descriptor(); }
   const Interface& interface() const { return interface_; }
   const Address& address() const { return address_; }
   const ProviderLimits& limits() const { return limits_; }
@@ -59,11 +65,14 @@ class Socket {
  private:
   void bind(std::uint16_t port);
   std::size_t size_buffers(std::size_t wanted_bytes);
+  FileDescriptor open_spare(int buffer_bytes) const;
 
   PortRange port_range_;
   Interface interface_;
   FileDescriptor descriptor_;
-  /// The lock that keeps other endpoints off our address. It is held only if we bound over a witness's stand-in.
+  SpareSockets spares_;
+  /// The lock that keeps other endpoints off our address. It is held only if we bound over a witness's stand-in, or
+  /// have spares.
   FileDescriptor address_lock_;
   Address address_;
   ProviderLimits limits_;

@@ -5,7 +5,8 @@
 // the link is busy: left alone, it does not empty. So a full buffer is left alone, and if nothing leaves it, sending
 // moves to a fresh socket on the same port. journal/scale.md has the measurements.
 //
-// Invariant: packets always leave from the endpoint's own port, and only its first socket receives.
+// Invariant: packets always leave from the endpoint's own port, and the socket that replaces the first receives
+// nothing.
 #pragma once
 
 #include "providers/udp/socket.hpp"

@@ -28,7 +28,7 @@ class UdpLane final : public DatagramLane {
 
 class UdpProvider final : public DatagramProvider {
  public:
-  explicit UdpProvider(const Settings& settings) : socket_(settings) {}
+  explicit UdpProvider(const Settings& settings) : socket_(settings) { socket_.add_room(settings.socket_bytes); }
 
   Address address() const override { return socket_.address(); }
   ProviderLimits limits() const override { return socket_.limits(); }
@@ -47,7 +47,7 @@ class UdpProvider final : public DatagramProvider {
     empty_reads_ = 0;
     return true;
   }
-  int wait_descriptor() const override { return socket_.descriptor(); }
+  int wait_descriptor() const override { return socket_.wait_descriptor(); }
   std::unique_ptr<DatagramLane> open_lane(std::size_t number) override {
     return std::make_unique<UdpLane>(socket_, number == 0);
   }

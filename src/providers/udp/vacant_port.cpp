@@ -49,6 +49,17 @@ FileDescriptor open_unbound(bool ipv4) {
   return tells_destination && set_option(fd, SOL_SOCKET, SO_REUSEPORT) ? std::move(socket) : FileDescriptor();
 }
 
+FileDescriptor open_local() {
+  return FileDescriptor::not_inherited([] { return ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
+}
+
+sockaddr_un name_of_lock(const Address& address) {
+  const std::string text = "sennit-bind-" + address.to_string();
+  sockaddr_un name{.sun_family = AF_UNIX};
+  std::ranges::copy(text, &name.sun_path[1]);  // In the abstract namespace, so that it ends with its holder.
+  return name;
+}
+
 Address destination_of(const msghdr& message, const Address& own) {
   const cmsghdr* note = CMSG_FIRSTHDR(&message);
   if (note == nullptr) return wildcard(own.is_ipv4(), own.port);
@@ -69,6 +80,10 @@ void attach(msghdr& message, int level, int type, const Info& info) {
 }  // namespace
 
 std::optional<VacantPort> VacantPort::Finder::try_to_take(const Address& address) {
+  // An endpoint with spare sockets would let us bind beside it. It holds the address's lock.
+  if (!lock_tester_) lock_tester_ = open_local();
+  const sockaddr_un lock = name_of_lock(address);
+  if (::connect(lock_tester_.get(), reinterpret_cast<const sockaddr*>(&lock), sizeof lock) == 0) return std::nullopt;
   const bool ipv4 = address.is_ipv4();
   FileDescriptor& socket = unbound_[ipv4 ? 1 : 0];
   if (!socket) socket = open_unbound(ipv4);
@@ -155,10 +170,8 @@ bool bind_over_vacant_port(int socket, const Address& address, const PortRange& 
 }
 
 FileDescriptor lock_address(const Address& address) {
-  const std::string text = "sennit-bind-" + address.to_string();
-  sockaddr_un name{.sun_family = AF_UNIX};
-  std::ranges::copy(text, &name.sun_path[1]);  // In the abstract namespace, so that it ends with its holder.
-  FileDescriptor lock = FileDescriptor::not_inherited([] { return ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
+  const sockaddr_un name = name_of_lock(address);
+  FileDescriptor lock = open_local();
   const bool locked = ::bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
   return locked ? std::move(lock) : FileDescriptor();
 }

@@ -23,7 +23,7 @@ class VacantPort {
     ConstBytes start;  ///< The packet's first bytes, good until the next call.
   };
 
-  /// Tries one address after another, at one system call for each that is in use.
+  /// Tries one address after another, at two system calls for each that is in use.
   class Finder {
    public:
     std::optional<VacantPort> try_to_take(const Address& address);
@@ -31,6 +31,7 @@ class VacantPort {
    private:
     /// Sockets that are ready for the next try at binding: one for IPv6 and one for IPv4.
     std::array<FileDescriptor, 2> unbound_;
+    FileDescriptor lock_tester_;
   };
 
   int descriptor() const { return socket_.get(); }

@@ -18,6 +18,13 @@
 namespace sennit::test {
 namespace {
 
+/// It asks for so little room that it needs no spare sockets, so its wait descriptor is the socket that sends.
+std::unique_ptr<DatagramProvider> provider_with_one_socket() {
+  Settings settings = on_loopback();
+  settings.socket_bytes = 208 << 10;
+  return udp::make_provider(settings);
+}
+
 TEST(UdpSocket, PacketsFollowTheMtu) {
   Settings settings = on_loopback();
   EXPECT_EQ(udp::Socket(settings).limits().packet_bytes, 1472u);
@@ -28,7 +35,7 @@ TEST(UdpSocket, PacketsFollowTheMtu) {
 }
 
 TEST(UdpSocket, SegmentsBurstsItselfWhenKernelOffloadStopsWorking) {
-  const auto sender = udp::make_provider(on_loopback()), receiver = udp::make_provider(on_loopback());
+  const auto sender = provider_with_one_socket(), receiver = udp::make_provider(on_loopback());
   // Without checksums the kernel refuses to segment, as it does on some adapters and tunnels.
   const int on = 1;
   ASSERT_EQ(::setsockopt(sender->wait_descriptor(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
@@ -42,7 +49,7 @@ TEST(UdpSocket, SegmentsBurstsItselfWhenKernelOffloadStopsWorking) {
 TEST(UdpSocket, ARefusalOfOffloadConcernsOnlyItsDestination) {
   Settings elsewhere = on_loopback();
   elsewhere.interface = "127.0.0.2";
-  const auto sender = udp::make_provider(on_loopback()), refused = udp::make_provider(on_loopback()),
+  const auto sender = provider_with_one_socket(), refused = udp::make_provider(on_loopback()),
              other = udp::make_provider(elsewhere);
   const std::string text = random_text(20000);
   for (const int refuses : {1, 0}) {

@@ -158,7 +158,8 @@ Finding check_cipher(const Settings& settings) {
 
 Findings examine_network(Settings settings) try {
   settings.port = 0;  // A job that is running may hold it.
-  const udp::Socket socket(settings);
+  udp::Socket socket(settings);
+  socket.add_room(settings.socket_bytes);
   return {check_interface(socket, settings),  check_mtu(socket),
           check_offloads(socket, settings),   check_buffers(socket, settings),
           check_neighbours(socket.address()), check_loss(settings)};
