@@ -22,7 +22,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 ## Decisions of version 0.5
 
 - [large-gathers.md](large-gathers.md): a header for each sender, payload granted only where it can be kept, and a baseline of delay that a neighbour had spoilt.
-- [stock-kernels.md](stock-kernels.md): what a kernel with its default settings does to a large job.
+- [stock-kernels.md](stock-kernels.md): several sockets on one port in place of a large buffer, and what the table of neighbours does to a large job.
 - [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
 - [slurm.md](slurm.md): how a batch script keeps Slurm's record of a surviving job true.
 - [mpi-lost-machines.md](mpi-lost-machines.md): how `sennit mpirun` tells a lost machine from a paused rank, and ends the job.

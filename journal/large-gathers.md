@@ -62,6 +62,9 @@ All with `--per-host 64`, after the first change above and before the others.
 |---|---|---|
 | `peers --size 488`: time; the hub's memory | 25 ms; 16.6 MiB | 102 ms; 44.8 MiB |
 | `peers`, 4 KB | 133 ms; 26.8 MiB | 507 ms; 46.1 MiB |
+| `night --steps 1 --step-bytes 20000` | 52 ms | out of the simulator's memory |
+| `recovery --single-packets` | 151 ms | not finished in four minutes |
+| `large-checkpoint --size 1K`: a restore | 4.7 ms | stopped, for its memory |
 | `join` | 83 ms | 290 ms |
 | `hub --sending`: packets after a pause | 0.87 million | 3.4 million |
 | `incast --size 488 --first-contact` | 75 ms | **661 ms** |
@@ -69,3 +72,5 @@ All with `--per-host 64`, after the first change above and before the others.
 
 The incast's first packets overflow the switch's queue of 128 KB together, and again when they are repeated. The gather's root pulls 53,000 dropped messages, 32 in each round trip, where at 16,384 most fit its 6 MB.
 `collectives` and `flood` with its default ten million messages did not finish in four minutes at 16,384, nor within 38 GB or that time at 65,536. `all-to-all` is quadratic by nature, and was not run.
+
+With all of the changes, a hub to which 65,536 senders each offer four early messages of 64 bytes (`flood --messages 262144 --hold-ms 1000`) keeps 55 MiB while they wait. **Its pools have grown to 76 MiB once it has received them,** against a goal of 64.

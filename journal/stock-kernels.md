@@ -1,5 +1,37 @@
 # Stock kernels
 
+## Small socket buffers
+
+**The problem.** An independent study of 9eaccee6, made by a model, found that with buffers of 208 KB the night took 1.3 to 1.5 times as long, and a gather of 160 KB 3.5 times. A receiver can grant only what its
+socket holds while it waits for its core. An earlier trial had shown that 16 sockets on one port hold 16 times as much.
+
+| how arrivals are dealt out | verdict |
+|---|---|
+| By sender. | Not built. Order is kept, but one sender still has only one socket, and grants would need an account for each. |
+| At random, with one arrival of each socket read ahead. | Not built. What is read ahead is hidden from the wait descriptor and from lanes. |
+| **At random, and the reader peeks at the timestamps.** | Chosen. The reader holds nothing, and no layer above the provider changes. |
+| The same, but small packets all go to one socket that is polled directly. | Not built. It should win the latency back, but a hub's storm of requests would again have only one socket. |
+
+Only half of the room is declared, since chance fills one socket early. A socket holds six merged bursts, and a full window is then about 1.2 bursts for each.
+
+The sockets must keep `SO_REUSEPORT`, so the same user's could bind beside them. The address's lock keeps other endpoints off, and a witness now tests that lock before it tries a port. Its proof of an exit
+was never the `bind`, but a packet that arrives. ICMP messages go to any socket of the group, so all their error queues are read.
+
+These are medians of runs in turns, with ranges, on three cores of a very busy Zen 5, without LTO, and with `libstock_buffers.so` preloaded. **The noise is as large as the goal of 10%.** Each row is one series.
+
+| | large buffer | one small socket | 16 spares | 32 spares |
+|---|---|---|---|---|
+| night, 4 x 2, 7 runs, s | 0.90 (0.78 to 1.14) | 1.04 (0.81 to 1.16) | 0.89 (0.80 to 1.09) | |
+| night, 4 x 12, 3 runs, s | 1.28 (1.26 to 1.59) | 1.91 (1.53 to 2.26) | 1.51 (1.40 to 1.60) | |
+| the same, 7 runs | 1.27 (1.17 to 1.45) | | 1.39 (1.27 to 1.54) | 1.36 (1.28 to 1.64) |
+| gather of 160 KB from 128, 15 rounds, ms | 47 (24 to 101) | 141 (120 to 227) | 55 (43 to 187) | |
+| the same, 32 rounds | 66 (26 to 164) | | 61 (49 to 175) | 47 (28 to 81) |
+| the root's processor time in those, µs for each sender | 388 | | 592 | 506 |
+| latency of 8 bytes, 3 runs, µs | 10.6 (8.9 to 10.9) | | **13.0 (12.4 to 13.7)** | |
+
+We had expected the peeks to be the cost. In a profile of the night they were too small to see. The calls of `epoll` took 2% and the kernel's choice of a socket 1%, and the smaller window needed more grants.
+In 4 of 19 nights of 48 ranks with spares, the kernel dropped one arrival.
+
 ## The table of neighbours
 
 This is worked out from the kernel's rules, and **was not tried**: the table belongs to the whole machine, and no namespace can make it smaller.
