@@ -29,6 +29,7 @@ These are medians of runs in turns, with ranges, on three cores of a very busy Z
 | the root's processor time in those, µs for each sender | 388 | | 592 | 506 |
 | latency of 8 bytes, 3 runs, µs | 10.6 (8.9 to 10.9) | | **13.0 (12.4 to 13.7)** | |
 
+With 32 spares a surviving rank had 230 descriptors, for no gain that stood out from the noise, so there are 16.
 We had expected the peeks to be the cost. In a profile of the night they were too small to see. The calls of `epoll` took 2% and the kernel's choice of a socket 1%, and the smaller window needed more grants.
 In 4 of 19 nights of 48 ranks with spares, the kernel dropped one arrival.
 

@@ -16,7 +16,7 @@ namespace sennit::udp {
 /// 15,000.
 inline constexpr std::size_t kFlows = 16;
 /// See spare_sockets.hpp.
-inline constexpr std::size_t kMostSpareSockets = 32;
+inline constexpr std::size_t kMostSpareSockets = 16;
 
 class Bounces {
  public:
