@@ -1,6 +1,8 @@
 #include "base/facing_address.hpp"
 
 #include <netdb.h>
+// This must follow the C library's headers.
+#include <linux/in6.h>
 
 #include <algorithm>
 #include <charconv>
@@ -57,6 +59,9 @@ std::optional<Address> address_called_at(std::span<const Interface> interfaces, 
 
 std::optional<Address> source_towards(const Address& other) {
   const FileDescriptor probe(::socket(other.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  // The kernel would prefer a temporary address, which is gone for good once its link has been down.
+  const int lasting = IPV6_PREFER_SRC_PUBLIC;
+  if (!other.is_ipv4()) ::setsockopt(probe.get(), IPPROTO_IPV6, IPV6_ADDR_PREFERENCES, &lasting, sizeof lasting);
   SocketAddress end = SocketAddress::from(other);
   socklen_t size = end.size();
   // Connecting sends nothing.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <ifaddrs.h>
+#include <linux/if_addr.h>
 #include <net/if.h>
 #include <net/route.h>
 #include <sys/ioctl.h>
@@ -76,6 +77,21 @@ std::set<std::string> default_route_interfaces(const RouteTable& table) {
   return names;
 }
 
+/// The IPv6 addresses that will soon be replaced, or that do not come back when their link does.
+std::set<decltype(Address::ip)> passing_addresses() {
+  std::set<decltype(Address::ip)> passing;
+  std::ifstream file("/proc/thread-self/net/if_inet6");
+  std::string digits, name;
+  for (unsigned index = 0, bits = 0, scope = 0, flags = 0;
+       file >> digits >> std::hex >> index >> bits >> scope >> flags >> name;) {
+    decltype(Address::ip) ip{};
+    if (digits.size() != 2 * ip.size() || (flags & (IFA_F_TEMPORARY | IFA_F_DEPRECATED)) == 0) continue;
+    for (std::size_t i = 0; i < ip.size(); ++i) std::from_chars(&digits[2 * i], &digits[2 * i + 2], ip[i], 16);
+    passing.insert(ip);
+  }
+  return passing;
+}
+
 bool is_usable(const ifaddrs& entry) {
   if (entry.ifa_addr == nullptr || !(entry.ifa_flags & IFF_UP)) return false;
   if (entry.ifa_addr->sa_family != AF_INET6) return entry.ifa_addr->sa_family == AF_INET;
@@ -98,7 +114,7 @@ std::size_t read_mtu(const ifaddrs& entry) {
 
 auto merit(const Interface& interface) {
   return std::tuple(interface.has_carrier, interface.has_default_route, !interface.is_internal(), !interface.loopback,
-                    interface.address.is_ipv4());
+                    !is_loopback(interface.address), interface.address.is_ipv4(), interface.lasting);
 }
 
 [[noreturn]] void throw_no_fit(std::span<const Interface> interfaces, std::string_view wanted) {
@@ -140,7 +156,7 @@ bool Interface::is_internal() const {
                                  "lxdbr",  "incusbr", "vboxnet", "vmnet", "kube-"};
   const bool is_docker_network = name.starts_with("br-") && name.size() == 15;  // It is followed by 12 digits.
   const bool is_link_local = address.is_ipv4() && address.ip[12] == 169 && address.ip[13] == 254;
-  return loopback || is_docker_network || is_link_local ||
+  return is_loopback(address) || is_docker_network || is_link_local ||
          std::ranges::any_of(kPrefixes, [&](const char* prefix) { return name.starts_with(prefix); });
 }
 
@@ -155,6 +171,7 @@ std::vector<Interface> list_interfaces() {
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
   const auto routes4 = default_route_interfaces({"/proc/thread-self/net/route", 0, 7, 3});
   const auto routes6 = default_route_interfaces({"/proc/thread-self/net/ipv6_route", 9, 1, 8});
+  const auto passing = passing_addresses();
 
   std::vector<Interface> interfaces;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
@@ -167,7 +184,8 @@ std::vector<Interface> list_interfaces() {
                           .loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0,
                           .has_carrier = (entry->ifa_flags & kLowerLayerUp) != 0,
                           .has_default_route = (address.is_ipv4() ? routes4 : routes6).contains(entry->ifa_name),
-                          .netmask = entry->ifa_netmask != nullptr ? to_address(*entry->ifa_netmask) : Address{}});
+                          .netmask = entry->ifa_netmask != nullptr ? to_address(*entry->ifa_netmask) : Address{},
+                          .lasting = !passing.contains(address.ip)});
   }
   return interfaces;
 }

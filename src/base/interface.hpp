@@ -18,10 +18,11 @@ struct Interface {
   std::string name;
   Address address;  ///< The interface's IP address, with port 0.
   std::size_t mtu = 0;
-  bool loopback = false;
+  bool loopback = false;  ///< Of the device. A routed host keeps on it the address that other machines reach.
   bool has_carrier = true;
   bool has_default_route = false;  ///< Whether the default route of this address's family leaves by this interface.
   Address netmask{};               ///< The bits that all addresses of its subnet have in common, with port 0.
+  bool lasting = true;             ///< False for an IPv6 address that is temporary (RFC 8981) or deprecated.
 
   bool subnet_contains(const Address& other) const;
   /// Whether it is likely to lead to no other machine of a cluster: loopback, a bridge for containers or virtual
@@ -34,7 +35,8 @@ struct Interface {
 std::vector<Interface> list_interfaces();
 
 /// Picks an interface that fits `wanted`: a name, an address, a subnet, or empty for any. It prefers the default route,
-/// then what is not internal, then anything but loopback, then IPv4. Throws `Error`, listing the choices, if none fits.
+/// then what is not internal, then anything but loopback, then IPv4, then what lasts. Throws `Error`, listing the
+/// choices, if none fits.
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted);
 
 /// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.

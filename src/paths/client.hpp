@@ -19,8 +19,9 @@ class Client {
 
   /// Sends one packet, which is the envelope and then the body, or drops it if there is no room.
   virtual void send(const Departure& departure, ConstBytes body) = 0;
-  /// Sends the envelope twice, as one burst of two packets.
-  virtual void send_burst(const Departure& departure) = 0;
+  /// Sends one burst of the peer's full packets, each of which is the envelope and padding. It has about so many bytes,
+  /// but at least two packets and no more than a burst holds.
+  virtual void send_burst(const Address& peer, const Departure& departure, std::size_t bytes) = 0;
   /// Soon sends the peer a probe or a hello, by whatever is then its path.
   virtual void probe(const Address& peer) = 0;
   /// How long the peer has been silent, as counted towards the deadline after which it is given up.

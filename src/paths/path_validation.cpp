@@ -39,6 +39,7 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
       if (recent) move(peer, path, sent, now);
       break;
     case Step::ping:
+    case Step::burst_ping:
       return sender_.send_step(peer, path, now, Step::pong, envelope.timestamp);
     case Step::pong:
       if (recent) search_.ponged(peer, now);

@@ -10,9 +10,9 @@ using Purpose = wire::Envelope::Purpose;
 using Step = wire::Envelope::Step;
 
 constexpr Duration kExpiryPeriod = 3s;
-// After so many losses in a row a feature is suspended. Doing without offload costs far more, and both come before
-// packets are made smaller.
-constexpr int kLossesToSuspectEcn = 2, kLossesToSuspectOffload = 5;
+// After so many losses in a row a feature is suspended, which comes before packets are made smaller. Offload costs far
+// more to do without and to test, so a test that it has just passed is repeated only on stronger evidence.
+constexpr int kLossesToSuspect = 2, kLossesToSuspectOffloadAgain = 5;
 
 Departure bare(const Path& path) { return {path.next_hop, path.adapter, path.flow}; }
 
@@ -39,9 +39,11 @@ Departure Paths::depart_with_care(const Address& peer, const Turn& turn, Time no
 }
 
 void Paths::validate_features(const Address& peer, const Turn& turn, Time now) {
-  if (options_.ecn && turn.losses >= kLossesToSuspectEcn && ecn_.suspend(peer)) ++statistics_.ecn_suspended;
+  if (options_.ecn && turn.losses >= kLossesToSuspect && ecn_.suspend(peer)) ++statistics_.ecn_suspended;
   // A lone probe gets through where bursts do not, so silence is no evidence against offload.
-  if (options_.offload && turn.losses >= kLossesToSuspectOffload && !turn.is_probe && offload_.suspend(peer))
+  const int enough_losses = offload_.has_just_passed(now) ? kLossesToSuspectOffloadAgain : kLossesToSuspect;
+  if (options_.offload && turn.losses >= enough_losses && !turn.is_probe &&
+      offload_.suspend(peer, turn.bytes_in_flight))
     ++statistics_.offload_suspended;
   // Pings go only with new data, so they add nothing to what a silent or overloaded peer is sent.
   if (turn.bytes == 0 || turn.losses != 0 || client_.spares(peer, now)) return;
@@ -50,8 +52,10 @@ void Paths::validate_features(const Address& peer, const Turn& turn, Time now) {
     ping.ecn = true;
     client_.send(ping, {});
   }
-  if (offload_.poll_ping(peer, now - 2 * wire::kTick))
-    client_.send_burst(sender_.wrap(peer, peers_.path_to(peer), now - 2 * wire::kTick, Step::ping));
+  if (offload_.poll_ping(peer, now - 2 * wire::kTick)) {
+    const Departure ping = sender_.wrap(peer, peers_.path_to(peer), now - 2 * wire::kTick, Step::burst_ping);
+    client_.send_burst(peer, ping, offload_.suspect_bytes(peer));
+  }
 }
 
 Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time now) {
@@ -166,6 +170,7 @@ Path Paths::path_back(const wire::Envelope& envelope, std::uint8_t adapter) cons
 }
 
 std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now) {
+  if (repeats_last_envelope(bytes) && last_opened_->step == Step::burst_ping) return std::nullopt;
   const wire::Envelope* envelope = open(bytes);
   if (envelope == nullptr && relay_.forward_for_guest(bytes, now)) {
     note_activity(now);

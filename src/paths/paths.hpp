@@ -26,6 +26,7 @@ struct Turn {
   /// Whether the peer can tell who sent it only from its source address, so that another port or adapter needs an
   /// envelope.
   bool needs_source = false;
+  std::size_t bytes_in_flight = 0;
   bool retransmits = false;  ///< Whether it repeats data. `bytes` counts only what is new.
   /// How often in a row the oldest data that is in flight has been lost, or has drawn no answer.
   int losses = 0;

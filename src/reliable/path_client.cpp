@@ -1,13 +1,23 @@
 #include "reliable/path_client.hpp"
 
+#include "providers/burst_cutter.hpp"
+
 namespace sennit::reliable {
 
 void PathClient::send(const paths::Departure& departure, ConstBytes body) {
   packet_builder_.send_or_drop(departure, body);
 }
 
-void PathClient::send_burst(const paths::Departure& departure) {
-  for (int left = 2; left > 0 && packet_builder_.begin_packet(departure, departure.envelope.size()); --left) {
+void PathClient::send_burst(const Address& peer, const paths::Departure& departure, std::size_t bytes) {
+  const std::optional<PeerIndex> index = sessions_.peer_at(peer);
+  const Session* session = index ? sessions_.find(*index) : nullptr;
+  if (session == nullptr || session->active == nullptr) return;
+  const ActiveSession& active = *session->active;
+  const std::size_t packet_bytes = active.mtu.packet_bytes(), padding = packet_bytes - departure.envelope.size();
+  std::size_t left =
+      std::min(bytes / active.mtu.payload() + 2, packets_in_burst(packet_builder_.limits(), packet_bytes));
+  for (packet_builder_.begin_apart(); left > 0 && packet_builder_.begin_packet(departure, packet_bytes); --left) {
+    std::memset(packet_builder_.extend(padding), 0, padding);
     packet_builder_.end_packet();
     packet_builder_.bind_to_envelope();
   }

@@ -35,7 +35,7 @@ class PathClient final : public paths::Client {
 
   void send(const paths::Departure& departure, ConstBytes body) override;
   Duration time_against(const Address& peer, Time now) override;
-  void send_burst(const paths::Departure& departure) override;
+  void send_burst(const Address& peer, const paths::Departure& departure, std::size_t bytes) override;
   void probe(const Address& peer) override;
   bool keeps_waiting(const Address& peer, Time now) override;
   bool spares(const Address& peer, Time now) override;

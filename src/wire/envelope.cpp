@@ -87,7 +87,8 @@ std::optional<Envelope> EnvelopeKey::open(Bytes bytes, const Address& receiver) 
   envelope.via = reader.get_address();
   envelope.timestamp = read_timestamp(reader);
   envelope.echo = read_timestamp(reader);
-  if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::search) return std::nullopt;
+  if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::burst_ping)
+    return std::nullopt;
 
   if (envelope.purpose == Envelope::Purpose::forward) {
     toggle_mask(bytes);

@@ -34,7 +34,8 @@ struct Envelope {
     confirm,   ///< It echoes the response's timestamp, and says that its sender has moved to this path.
     ping,      ///< It asks for a `pong`. The two only measure a path, and move nobody to it.
     pong,
-    search,  ///< A challenge on a path that is only a guess. Relays pass on few of them.
+    search,      ///< A challenge on a path that is only a guess. Relays pass on few of them.
+    burst_ping,  ///< A ping in every packet of a burst, which draws one pong.
   };
 
   Purpose purpose = Purpose::deliver;
@@ -49,7 +50,9 @@ struct Envelope {
   Timestamp echo = 0;
 
   /// Whether padding of `kMostBodyBytes` follows in place of a packet, so that the step shows that data can pass.
-  static bool is_padded(Step step) { return step == Step::challenge || step == Step::search || step == Step::response; }
+  static bool is_padded(Step step) {
+    return step == Step::challenge || step == Step::search || step == Step::response || step == Step::burst_ping;
+  }
 
   bool operator==(const Envelope&) const = default;
   bool carries_packet() const { return purpose <= Purpose::relayed; }

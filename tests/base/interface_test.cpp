@@ -43,6 +43,17 @@ TEST_F(InterfaceChoice, TakesANameAnAddressOrASubnet) {
   EXPECT_EQ(choose("127.3.2.1"), "127.3.2.1");
 }
 
+TEST_F(InterfaceChoice, ARoutedAddressOnLoopbackComesAfterAdaptersAndBeforeLocalhost) {
+  interfaces = {interfaces[0],
+                {.name = "lo", .address = ip("10.50.0.1"), .loopback = true},
+                {.name = "docker0", .address = ip("172.17.0.1")}};
+  EXPECT_EQ(choose(""), "10.50.0.1");
+  EXPECT_EQ(choose("lo"), "10.50.0.1");
+  EXPECT_EQ(choose("127.0.0.1"), "127.0.0.1");
+  interfaces.push_back({.name = "eth0", .address = ip("192.0.2.7")});
+  EXPECT_EQ(choose(""), "192.0.2.7");
+}
+
 TEST_F(InterfaceChoice, AnUnknownInterfaceIsRefusedWithAListOfTheChoices) {
   for (const char* wanted : {"eth1", "10.0.0.0/16", "10.0.0.0/33", "10.1.2.3/", "10.1.2.4"}) {
     EXPECT_THAT([&] { choose(wanted); }, testing::ThrowsMessage<Error>(testing::HasSubstr("ib0 (10.1.2.3)"))) << wanted;

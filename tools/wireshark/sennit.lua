@@ -21,7 +21,7 @@ local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:7 echo_timestamp:7 f
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local HEARTBEAT_LAYOUT = "from:16 from_port:2 stamp:5 echo:5 held_ms:4 machines:2 age_unit_ms:3 processes:1"
 local HEARTBEAT_PURPOSES = { [0] = "question", "reminder", "answer", "ping", "pong", "wake" }
-local PADDED_STEPS = { [1] = true, [2] = true, [6] = true } -- challenge, response and search
+local PADDED_STEPS = { [1] = true, [2] = true, [6] = true, [7] = true } -- challenge, response, search, burst ping
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:7 echo:7"
 local HEADER_LAYOUT = "offset:6 timestamp:7"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:7 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "

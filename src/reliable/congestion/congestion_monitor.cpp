@@ -62,13 +62,26 @@ double CongestionMonitor::set_aside_own_losses(ReceiveState& stream, CongestionS
   return own.random_loss();
 }
 
+void CongestionMonitor::judge_ecn_mark(const ActiveSession& active, CongestionSample& sample) {
+  if (!sample.ecn_marked) {
+    if (sample.new_bytes != 0) mangling_.on_unmarked(*active.address);  // Only data is sent as ECN-capable.
+    return;
+  }
+  statistics_.packets_ecn_marked += sample.packets;
+  const EcnMangling::Mark mark = mangling_.on_marked(*active.address, statistics_.cwnd_reductions);
+  sample.ecn_marked = mark == EcnMangling::Mark::heeded;
+  if (mark != EcnMangling::Mark::newly_ignored) return;
+  control_.cwnd().restart_slow_start();
+  pacer_.restart_slow_start(active.in.credit.distance);
+}
+
 void CongestionMonitor::observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived,
                                 const GrantScheduler& grants, Time now) {
   measure_delay(active, sample, sent, arrived, grants, now);
   active.in.credit.distance = distance_of(sample);
   sample.more_to_come =
       std::max(active.in.credit.demand, active.in.reassembly.highest()) > active.in.reassembly.total();
-  if (sample.ecn_marked) statistics_.packets_ecn_marked += sample.packets;
+  judge_ecn_mark(active, sample);
   if (sample.new_bytes != 0)
     control_.cwnd().set_path_room(path_room_.on_read(sample.new_bytes, sample.path_rtt, arrived, now));
   if (path_room_.explains_gap(arrived)) sample.forget_losses();

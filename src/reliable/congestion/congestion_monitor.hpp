@@ -2,6 +2,7 @@
 
 #include "link/machine_state.hpp"
 #include "reliable/congestion/congestion_control.hpp"
+#include "reliable/congestion/ecn_mangling.hpp"
 #include "reliable/congestion/grant_pacer.hpp"
 #include "reliable/congestion/path_room.hpp"
 #include "reliable/congestion/read_lag.hpp"
@@ -38,11 +39,14 @@ class CongestionMonitor {
   /// Judges the losses of a sender whose path loses far more than the others', and takes them out of the `sample`.
   /// Returns the random loss of that path, or 0 for any other sender.
   double set_aside_own_losses(ReceiveState& stream, CongestionSample& sample, Time now);
+  /// Takes the ECN mark out of the `sample` if the sender's path marks everything.
+  void judge_ecn_mark(const ActiveSession& active, CongestionSample& sample);
 
   CongestionControl& control_;
   GrantPacer& pacer_;
   link::MachineState& machine_;
   PathRoom path_room_;
+  EcnMangling mangling_;
   NetworkEstimates& network_;
   const ReadLag& read_lag_;
   QueueWatch& queues_;

@@ -204,6 +204,7 @@ void Transmitter::Turn::choose_path(bool is_probe) {
                          .is_first = out_.must_probe() && !is_probe,
                          .bytes = new_bytes,
                          .is_bulk = is_bulk,
+                         .bytes_in_flight = out_.sent() - out_.stream.acknowledged(),
                          .retransmits = out_.must_retransmit(),
                          .losses = out_.losses_in_a_row()};
   departure_ = tx_.paths_.depart(*active_.address, turn, now_);

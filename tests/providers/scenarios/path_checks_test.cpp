@@ -72,6 +72,53 @@ static const sennit::test::Scenarios kTable{
       control is "$(netlab stats)" '*lost_packets=[1-9]*'
     )sh"},
 
+    // Single packets pass. So offload must be suspended, and stay so.
+    {.name = "path_drops_large_bursts", .cores = 2, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; SLOTS=1
+      everywhere nft 'add table netdev site; add chain netdev site in { type filter hook ingress device eth0 priority 0; }
+        add rule netdev site in meta l4proto udp meta length > 2040 counter drop'
+      logged under_run sennit night --steps 50 --json || fail "the night failed"
+      has 1 '"offload_suspended": ?[1-9]\b'
+      holds "$(netlab on 0 nft list ruleset | grep -oP 'counter packets \K[0-9]+')" '<' 200
+    )sh"},
+
+    {.name = "path_marks_every_packet", .cases = {"udp", "direct"}, .cores = 2, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; SLOTS=1
+      control switch nft add rule bridge lab marks ip ecn != not-ect ip ecn set ce
+      logged under_run --providers shm,$1 sennit night --steps 100 --json || fail "the night failed"
+      has 1 '"packets_ecn_marked": ?[0-9]{5}'
+      has 1 '"cwnd_reductions": ?[0-9]{1,2}\b'
+    )sh"},
+
+    // As with unnumbered BGP.
+    {.name = "hosts_have_their_addresses_on_loopback", .script = R"sh(
+      source "$here/site.sh"
+      lab 2; SLOTS=1
+      for host in 0 1; do
+        control netlab on $host sh -ec "ip address flush dev eth0; ip address add 10.201.0.$((host + 1))/32 dev lo
+          ip route add 10.201.0.0/16 dev eth0"
+      done
+      SENNIT_INTERFACE=lo runs_night run
+      logged netlab on 1 sennit doctor
+      has 1 'interface .*10\.201\.0\.2'
+    )sh"},
+
+    // The kernel lists a temporary address first, and would send from it. Only the lasting ones get through here.
+    {.name = "temporary_addresses_are_passed_over", .cases = {"unnamed", "eth0"}, .script = R"sh(
+      source "$here/site.sh"
+      lab 2; SLOTS=1
+      only_ipv6
+      everywhere sysctl -qw net.ipv6.conf.eth0.use_tempaddr=2
+      for host in 0 1; do
+        control netlab on $host ip address change fd00::$((host + 1))/64 dev eth0 mngtmpaddr
+        control is "$(netlab on $host ip -6 address)" '*temporary*'
+      done
+      switch_drops 'meta l4proto udp ip6 saddr != fd00::/112'
+      SENNIT_INTERFACE=${1#unnamed} runs_night run
+    )sh"},
+
     {.name = "local_error_is_named", .cases = {"firewall", "route"}, .script = R"sh(
       source "$here/site.sh"; needs "Open MPI" which mpi_load
       lab 2; SLOTS=1

@@ -33,7 +33,7 @@ Finding check_interface(const udp::Socket& socket, const Settings& settings) {
     return {"interface", Grade::problem, text + " has no carrier",
             "check its cable, or set SENNIT_INTERFACE to another"};
   }
-  if (chosen.loopback) {
+  if (is_loopback(chosen.address)) {
     return {"interface", Grade::note, text + " reaches only this machine",
             "to reach others, set SENNIT_INTERFACE to a network interface that is up"};
   }
