@@ -179,3 +179,4 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.
 - [where-the-time-goes.md](where-the-time-goes.md): the night of 8,000 ranks phase by phase, beside its limit, and what to speed up.
 - [validating-paths.md](validating-paths.md): paths that drop large bursts or mark every packet, and addresses that last.
+- [exporter.md](exporter.md): one exporter a machine, which asks the local processes and stays up between jobs.

@@ -50,6 +50,7 @@ namespace sennit {
   X(path_trials, "challenges sent to try another path to a silent peer")                                      \
   X(paths_changed, "times that a peer moved to another flow, adapter or relay")                    \
   X(detours_taken, "of those, moves to a relay")                                                   \
+  X(adapters_failed, "times that a peer's traffic left a pair of adapters which had stopped answering") \
   X(bytes_on_lanes, "bulk sent by lanes") \
   X(bytes_by_workers, "bulk sent or received by the lanes' own threads") \
   X(bytes_striped, "bulk sent by adapters other than the first")                                   \

@@ -5,6 +5,7 @@
 #include <concepts>
 #include <type_traits>
 
+#include "observe/domain_totals.hpp"
 #include "sennit/inspection.hpp"
 
 namespace sennit::observe {
@@ -46,6 +47,19 @@ void for_each_field(Some<Inspection> auto& value, auto visit) {
   SENNIT_VISIT(gauges, "")
   SENNIT_VISIT(worst_peers, "")
   SENNIT_VISIT(waiting, "")
+}
+
+void for_each_field(Some<DurationCounts> auto& value, auto visit) {
+  SENNIT_VISIT(counts, "")
+  SENNIT_VISIT(sum_ns, "")
+}
+
+void for_each_field(Some<DomainTotals> auto& value, auto visit) {
+  SENNIT_VISIT(domain, "")
+  SENNIT_VISIT(recoveries, "")
+  SENNIT_VISIT(statistics, "")
+  SENNIT_VISIT(round_trips, "")
+  SENNIT_VISIT(waits, "")
 }
 
 #undef SENNIT_VISIT

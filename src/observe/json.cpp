@@ -54,4 +54,10 @@ std::string to_json(std::span<const Inspection> endpoints) {
   return writer.text + '\n';
 }
 
+std::string observe::to_json(const DomainTotals& totals) {
+  JsonWriter writer;
+  writer.write(totals);
+  return writer.text;
+}
+
 }  // namespace sennit

@@ -103,6 +103,16 @@ void StatChannel::answer(const std::function<std::string()>& report) try {
   // The client asks again.
 }
 
+bool has_stat_channel(pid_t process) {
+  const std::string prefix = fmt::format("/memfd:{}", kReportName);
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", process), error), end; entry != end;
+       entry.increment(error)) {
+    if (fs::read_symlink(*entry, error).native().starts_with(prefix)) return true;
+  }
+  return false;
+}
+
 std::vector<std::string> query_stat_channels(pid_t process, Duration timeout) {
   const fs::path folder = fmt::format("/proc/{}/fd", process);
   const std::string prefix = fmt::format("/memfd:{}", kReportName);

@@ -34,6 +34,9 @@ class StatChannel {
   Time rest_until_{};
 };
 
+/// Whether the process has a channel, and this user may see it.
+bool has_stat_channel(pid_t process);
+
 /// A fresh report from each channel of a process. Throws `Error` with the cause if there is none, or one stays silent.
 std::vector<std::string> query_stat_channels(pid_t process, Duration timeout);
 

@@ -77,6 +77,7 @@ Route* PathValidation::move(const Address& peer, const Path& path, Time sent, Ti
   }
   if (path == route->path) return route;
 
+  if (merit(peer, path) == 1 && !route->path.relayed && !path.same_ends(route->path)) ++statistics_.adapters_failed;
   route->path = path;
   route->stripe.reset();
   route->rechecks = 0;

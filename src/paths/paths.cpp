@@ -123,7 +123,9 @@ void Paths::answered(const Address& peer, Time now) {
   if (route == nullptr) return;
   route->to_confirm.reset();
   if (route->stripe) {
+    const std::size_t up_before = route->stripe->paths_up();
     route->stripe->run(now, options_.flows, [&](const Path& path) { sender_.send_step(peer, path, now, Step::ping); });
+    statistics_.adapters_failed += up_before - route->stripe->paths_up();
   }
 }
 

@@ -160,6 +160,8 @@ class ReliableTransport final : public Transport {
     return path;
   }
 
+  DurationCounts round_trips() const override { return network_.round_trips(); }
+
   void measure(Gauges& gauges) const override {
     gauges.reorder_bytes = pages_.lent_bytes();
     gauges.datagram_sessions = sessions_.live();

@@ -17,6 +17,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/duration_counts.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/inspection.hpp"
 #include "sennit/peer_path.hpp"
@@ -271,6 +272,7 @@ class Transport : public TransportNotes {
 
   virtual PathState path_to(PeerIndex /*peer*/, Time /*now*/) const { return {}; }
   virtual void measure(Gauges& /*gauges*/) const {}
+  virtual DurationCounts round_trips() const { return {}; }
 };
 
 }  // namespace sennit

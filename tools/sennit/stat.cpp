@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "command.hpp"
-#include "observe/fields.hpp"
 #include "observe/stat_channel.hpp"
+#include "read_fields.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -14,21 +14,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPatience = std::chrono::seconds(5);
-
-/// A field that the process's version of the library lacks keeps its default.
-template <class Value>
-void read(const json& from, Value& value) {
-  if (from.is_null()) return;
-  if constexpr (std::is_same_v<Value, Address>) {
-    value = Address::parse(from.get<std::string>()).value_or(Address{});
-  } else if constexpr (std::is_scalar_v<Value> || std::is_same_v<Value, std::string>) {
-    from.get_to(value);
-  } else if constexpr (std::ranges::range<Value>) {
-    for (const json& item : from) read(item, value.emplace_back());
-  } else {
-    observe::for_each_field(value, [&](const char* name, auto& field, auto) { read(from.value(name, json()), field); });
-  }
-}
 
 std::string heading_of(pid_t process) {
   std::string name, kilobytes;
@@ -49,7 +34,7 @@ void define_stat(CLI::App& command) {
     std::vector<Inspection> endpoints;
     for (const std::string& report : observe::query_stat_channels(pid->as<pid_t>(), kPatience)) {
       const json whole = json::parse(report);
-      read(whole.is_array() ? whole : whole.at("endpoints"), endpoints);  // The first is of version 0.4.
+      read_fields(whole.is_array() ? whole : whole.at("endpoints"), endpoints);  // The first is of version 0.4.
     }
     if (*as_json) return fmt::print("{}", to_json(endpoints));
     if (*as_metrics) return fmt::print("{}", to_prometheus(endpoints));

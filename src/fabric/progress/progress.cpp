@@ -82,9 +82,15 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
   Time now = poller_.read_clock();
   const Time deadline = deadline_after(now, timeout);
   const Time long_after = now + kLongWait;
+  const auto count_wait = [&, began = now] {
+    if (timeout > Duration::zero() && !is_library_thread()) waits_.add(now - began);
+  };
   for (bool standing_by = false;; now = poller_.read_clock()) {
     if (leader_ != nullptr || standing_by) {
-      if (predicate.met() || now >= deadline) return predicate.met();
+      if (predicate.met() || now >= deadline) {
+        count_wait();
+        return predicate.met();
+      }
       polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
       wake_waiters();
       followers_.follow(lock_, predicate, queues, std::min(deadline, note_call_at_exit(now)), long_after, !standing_by);
@@ -98,7 +104,10 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout, std::span<WaitQue
     handoff_.served(now);  // Or the next arrival would bring the progress thread for the lock.
     spin_.wait_began(now);
     const std::optional<bool> verdict = lead(predicate, now, deadline, long_after);
-    if (verdict) spin_.wait_ended(now, *verdict);
+    if (verdict) {
+      spin_.wait_ended(now, *verdict);
+      count_wait();
+    }
     leader_ = nullptr;
     leave(now);
     if (verdict == false && spin_.naps_in_vain(now, poller_.busy_until())) {

@@ -14,6 +14,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/duration_counts.hpp"
 #include "base/fork.hpp"
 #include "fabric/objects/ready_flag.hpp"
 #include "fabric/progress/biased_lock.hpp"
@@ -114,6 +115,8 @@ class Progress {
   /// How much of the time from `from` to `now` a caller is known to have spent in the library with nothing to do: in
   /// the wait that it is in, or else in its last offer of its core.
   Duration idle_between(Time from, Time now) const;
+  /// How long the program's threads have been in each call of `wait` that could block.
+  const DurationCounts& waits() const { return waits_; }
   /// When a thread of the program was last seen to wait or poll during the exit, in any domain.
   static Time last_call_at_exit();
 
@@ -163,6 +166,7 @@ class Progress {
   const std::function<void()> on_replacements_;
   const messaging::RegionTable& regions_;
   std::uint32_t replacements_seen_ = 0;  ///< The value of `unannounced_replacements` at the last pass.
+  DurationCounts waits_;
   std::optional<ProgressThread> progress_thread_;
 };
 

@@ -109,6 +109,11 @@ InspectedOperation describe(Stack& stack, const messaging::Pending& pending, Tim
           .age_ms = std::uint64_t(pending.age / 1ms)};
 }
 
+void add_stack(observe::DomainTotals& totals, Stack& stack) {
+  totals.add(stack.statistics());
+  if (stack.datagrams() != nullptr) totals.round_trips += stack.datagrams()->round_trips();
+}
+
 }  // namespace
 
 Inspection inspect(Stack& stack) {
@@ -125,19 +130,27 @@ Inspection inspect(Stack& stack) {
   return inspection;
 }
 
+void Inspector::remove(Stack& stack) {
+  if (std::erase(stacks_, &stack) != 0) add_stack(closed_, stack);
+}
+
 Progress::SideTask Inspector::side_task() {
   const auto report = [this](Progress& progress) {
     std::vector<Inspection> all;
     std::string invitation;
+    observe::DomainTotals totals;
     {
       const std::scoped_lock locked(progress);
+      totals = closed_;
+      totals.waits = progress.waits();
       for (Stack* stack : stacks_) {
+        add_stack(totals, *stack);
         all.push_back(inspect(*stack));
         if (invitation.empty()) invitation = stack->surveyor().invitation();
       }
     }
-    return fmt::format(R"({{"endpoints": {}{}{}}})", to_json(all), invitation.empty() ? "" : R"(, "survey": )",
-                       invitation);
+    return fmt::format(R"({{"endpoints": {}, "totals": {}{}{}}})", to_json(all), observe::to_json(totals),
+                       invitation.empty() ? "" : R"(, "survey": )", invitation);
   };
   return {channel_.descriptor(), [=, this](Progress& progress) { channel_.answer([&] { return report(progress); }); }};
 }

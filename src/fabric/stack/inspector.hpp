@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/progress/progress.hpp"
+#include "observe/domain_totals.hpp"
 #include "observe/stat_channel.hpp"
 #include "sennit/inspection.hpp"
 
@@ -20,7 +21,8 @@ class Inspector {
  public:
   // These need the domain's lock.
   void add(Stack& stack) { stacks_.push_back(&stack); }
-  void remove(Stack& stack) { std::erase(stacks_, &stack); }
+  void remove(Stack& stack);
+  void count_recovery() { ++closed_.recoveries; }
   const std::vector<Stack*>& stacks() const { return stacks_; }
 
   /// What `sennit top` must know of a surviving job. The application's endpoint lists only its own team, and nobody
@@ -36,8 +38,11 @@ class Inspector {
   Progress::SideTask side_task();
 
  private:
+  static inline std::atomic<std::uint64_t> next_domain_ = 0;
+
   std::vector<Stack*> stacks_;
   WiderJob wider_job_;
+  observe::DomainTotals closed_{.domain = next_domain_++};  ///< The totals without the running endpoints.
   observe::StatChannel channel_;
 };
 

@@ -400,6 +400,7 @@ void Survival::enter_epoch(std::shared_ptr<const View> view) {
   job_.begin_epoch_of_regions(view_ && view->ranks_lost_since(*view_, slot_).empty());
   job_.program().forget_failure();
   job_.with_domain([&](fabric::DomainState& domain) {
+    if (epoch != 0) domain.inspector.count_recovery();
     if (teams_) return;  // They follow the views themselves.
     domain.inspector.wider_job().for_each_rank = [entered = std::weak_ptr(view)](const auto& visit) {
       if (const auto kept = entered.lock())

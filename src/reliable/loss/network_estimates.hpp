@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/duration_counts.hpp"
 #include "reliable/loss/ack_latency.hpp"
 #include "reliable/loss/retransmission_budget.hpp"
 #include "reliable/loss/rtt_estimator.hpp"
@@ -51,12 +52,14 @@ class NetworkEstimates {
   /// Takes an RTT sample of any session.
   void saw_rtt(Duration sample) {
     typical_rtt_.add(sample);
+    round_trips_.add(sample);
     lower_min_rtt(sample);
   }
   /// Takes a round trip that may include the peer's own delay, and so says something only about the minimum.
   void lower_min_rtt(Duration round_trip) { min_rtt_ = std::min(min_rtt_, round_trip); }
   /// The smoothed RTT over all peers, which is a new session's first guess.
   const RttEstimator& typical_rtt() const { return typical_rtt_; }
+  const DurationCounts& round_trips() const { return round_trips_; }
   /// The shortest round trip ever seen to any peer, or `kForever` before the first.
   Duration min_rtt() const { return min_rtt_; }
   /// Likewise to any other machine. Beside a neighbour's round trip, every path would seem to have a standing queue.
@@ -90,6 +93,7 @@ class NetworkEstimates {
   Duration remote_min_rtt_ = kForever;
   AckLatency ack_latency_;
   RetransmissionBudget retransmission_budget_;
+  DurationCounts round_trips_;
 };
 
 }  // namespace sennit::reliable

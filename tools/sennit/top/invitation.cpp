@@ -7,9 +7,9 @@
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/job_key.hpp"
+#include "base/processes.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "observe/stat_channel.hpp"
 
@@ -19,16 +19,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPatience = std::chrono::seconds(2);
-
-std::string job_of(pid_t process) {
-  const std::string prefix = std::string(bootstrap::kNameVariable) + '=';
-  std::string text;
-  for (std::ifstream variables(fmt::format("/proc/{}/environ", process)); std::getline(variables, text, '\0');) {
-    if (text.starts_with(prefix) && text != prefix) return text.substr(prefix.size());
-  }
-  std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), text);
-  return text;
-}
 
 Invitation ask(pid_t process) {
   for (const std::string& report : observe::query_stat_channels(process, kPatience)) {
@@ -55,16 +45,27 @@ Invitation ask(pid_t process) {
 
 }  // namespace
 
-Invitation get_invitation(std::optional<pid_t> process) {
-  if (process) return ask(*process);
-  std::set<pid_t, std::greater<>> own;
+std::string job_of(pid_t process) {
+  std::string name = initial_variable(std::to_string(process), bootstrap::kNameVariable);
+  if (name.empty()) std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), name);
+  return name;
+}
+
+std::map<pid_t, uid_t, std::greater<>> list_processes() {
+  std::map<pid_t, uid_t, std::greater<>> owners;
   for (const auto& listed : std::filesystem::directory_iterator("/proc")) {
     const std::filesystem::path& entry = listed;
     struct stat facts{};
     const auto id = static_cast<pid_t>(std::strtol(entry.filename().c_str(), nullptr, 10));
-    if (id > 0 && stat(entry.c_str(), &facts) == 0 && facts.st_uid == geteuid()) own.insert(id);
+    if (id > 0 && stat(entry.c_str(), &facts) == 0) owners.emplace(id, facts.st_uid);
   }
-  for (const pid_t id : own) {
+  return owners;
+}
+
+Invitation get_invitation(std::optional<pid_t> process) {
+  if (process) return ask(*process);
+  for (const auto& [id, owner] : list_processes()) {
+    if (owner != geteuid()) continue;
     try {
       return ask(id);
     } catch (const std::runtime_error&) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -18,6 +19,11 @@ struct Invitation {
   Settings settings;  ///< Those of a socket that reaches what the rank reaches.
   std::string job;    ///< Its name, or else the program's.
 };
+
+/// The name of the process's job, or else of its program.
+std::string job_of(pid_t process);
+/// The machine's processes and their owners, with the highest id first.
+std::map<pid_t, uid_t, std::greater<>> list_processes();
 
 /// Asks that process, or else the one of this user's ranks that has the highest process id. Throws `Error`.
 Invitation get_invitation(std::optional<pid_t> process);

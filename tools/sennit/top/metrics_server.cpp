@@ -68,7 +68,8 @@ bufferevent* MetricsServer::admit() {
     bufferevent_trigger_event(clients_.front().get(), BEV_EVENT_ERROR, 0);
     clients_.pop_front();
   }
-  bufferevent* const client = bufferevent_socket_new(events_.get(), -1, 0);
+  // The socket must last as long as our reference, or its events would stay on a number that is used again.
+  bufferevent* const client = bufferevent_socket_new(events_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
   if (client == nullptr) return nullptr;
   bufferevent_setwatermark(client, EV_READ, 0, std::size_t{2} * kMostRequestBytes);
   bufferevent_incref(client);
@@ -76,5 +77,6 @@ bufferevent* MetricsServer::admit() {
 }
 
 void MetricsServer::serve_what_is_ready() { event_base_loop(events_.get(), EVLOOP_NONBLOCK); }
+void MetricsServer::serve_for_ever() { event_base_loop(events_.get(), EVLOOP_NO_EXIT_ON_EMPTY); }
 
 }  // namespace sennit::tool

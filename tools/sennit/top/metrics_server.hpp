@@ -11,7 +11,7 @@ struct evhttp;
 
 namespace sennit::tool {
 
-/// Serves `/metrics` over HTTP. It has no thread, and never blocks.
+/// Serves `/metrics` over HTTP. It has no thread of its own.
 class MetricsServer {
  public:
   /// `where` is PORT, which means loopback, or ADDRESS:PORT. Throws `Error`.
@@ -20,6 +20,7 @@ class MetricsServer {
   MetricsServer& operator=(const MetricsServer&) = delete;
 
   void serve_what_is_ready();
+  void serve_for_ever();
 
  private:
   bufferevent* admit();
