@@ -357,15 +357,32 @@ def causes(events, truth, verdict):
 
 def write_offs(events: list[Event], truth: dict, verdict: Verdict) -> None:
     """A quorum must have found the rank silent for the whole timeout. So it was paused, or was apart from at least half
-    of the other hosts that went on. A bad link is a cause only on its own host."""
-    births = {name: log[0].at for name, log in grouped(events, "process").items()}
+    of the other hosts that went on. A bad link is a cause only on its own host. For a fault that struck a whole host of
+    several ranks, 5.3 s take the place of the timeout."""
+    logs = grouped(events, "process")
+    births = {name: log[0].at for name, log in logs.items()}
     progress, timeout = only(events, "entered", "saved", "stepped", "finished"), 8.5 * SECOND
 
+    def has_company(failure: Event) -> bool:
+        return any(
+            name != failure.process
+            and log[0].host == failure.host
+            and log[0].at < failure.at
+            and log[-1].at > births[failure.process]
+            for name, log in logs.items()
+        )
+
     def fell_silent(failure: Event) -> bool:
+        of_hosts = [fault for fault in truth["faults"] if fault.get("lives") != [failure.process] or "side" in fault]
+        return was_silent(failure, truth["faults"], timeout) or (
+            has_company(failure) and was_silent(failure, of_hosts, 5.3 * SECOND)
+        )
+
+    def was_silent(failure: Event, faults: list[dict], least: float) -> bool:
         others = {event.host for event in progress if births[event.process] + timeout < failure.at < event.at}
         others.discard(failure.host)
         silences = [(span, others) for span in truth["overload"]]  # Each has the hosts that did not hear the rank.
-        for fault in truth["faults"]:
+        for fault in faults:
             if fault["kind"] == "kill" or fault.get("harmless"):
                 continue
             if fault["kind"] in ("cut", "part"):
@@ -376,7 +393,7 @@ def write_offs(events: list[Event], truth: dict, verdict: Verdict) -> None:
         return any(
             2 * len({host for span, hosts in silences if start <= span[0] <= end for host in hosts}) >= len(others)
             for start, end in long_outages([span for span, _ in silences])
-            if end - start >= timeout and start + 5 * SECOND < failure.at < end + 10 * SECOND
+            if end - start >= least and start + 5 * SECOND < failure.at < end + 10 * SECOND
         )
 
     failures = [failure for failure in only(events, "failed") if failure.code == "written_off"]

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using membership::Member;
 
-constexpr Duration kStep = 50ms, kHarmlessOutage = 5s;
+constexpr Duration kStep = 50ms, kHarmlessOutage = 5s, kOutageOfLostHost = 5300ms;
 constexpr Duration kReconnection = 2s;  // Outages that are closer than this count as one.
 
 }  // namespace
@@ -32,8 +32,8 @@ void WriteOffChecker::lossy(std::uint32_t host, Time begin, Time end) {
   first_fault_ = std::min(first_fault_, begin);
 }
 
-WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::View& view, const Member& lost,
-                                                   bool at_worst) const {
+WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::View& view,
+                                                   const membership::SlotSet& lost, bool at_worst) const {
   const std::uint32_t hosts = topology_.hosts;
   std::vector<membership::SlotSet> awake(hosts);
   std::vector<bool> passes_news(hosts, !at_worst);
@@ -66,12 +66,13 @@ WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::
         if (passes_news[other]) reached.push_back(other);
       }
     }
-    if (membership::is_quorum(view, side)) return side.contains(lost.slot) ? Quorum::with_it : Quorum::without_it;
+    if (membership::is_quorum(view, side)) return !(side & lost).empty() ? Quorum::with_it : Quorum::without_it;
   }
   return Quorum::none;
 }
 
-void WriteOffChecker::check(const membership::View& view, const Member& lost, Time now) const {
+bool WriteOffChecker::were_away(const membership::View& view, const membership::SlotSet& lost, Duration least,
+                                Time now) const {
   Time outage_began{}, last_away{};
   Duration missed{};
   for (Time time = first_fault_; time <= now; time += kStep) {
@@ -82,8 +83,18 @@ void WriteOffChecker::check(const membership::View& view, const Member& lost, Ti
     last_away = time;
     // Where it depends on a lossy link or a detour, there may or may not be a quorum without it.
     if (at_worst == Quorum::without_it || at_best != Quorum::none) missed += kStep;
-    if (time + kStep - outage_began >= Settings().peer_timeout && missed > kHarmlessOutage) return;
+    if (time + kStep - outage_began >= least && missed > kHarmlessOutage) return true;
   }
+  return false;
+}
+
+void WriteOffChecker::check(const membership::View& view, const Member& lost, Time now) const {
+  if (were_away(view, membership::SlotSet::of(lost.slot), Settings().peer_timeout, now)) return;
+  membership::SlotSet host;
+  for (const Member& member : view.members) {
+    if (member.shares_machine(lost)) host.append(member.slot);
+  }
+  if (host.size() > 1 && were_away(view, host, kOutageOfLostHost, now)) return;
   throw Violation("survival-write-off", "slot {}.{} was written off, though no quorum has missed it for long",
                   lost.slot, lost.incarnation);
 }

@@ -20,7 +20,8 @@ class WriteOffChecker {
   void lossy(std::uint32_t host, Time begin, Time end);
 
   /// Throws a `Violation` unless `lost` has been away from every quorum of `view` for the whole peer timeout, and for
-  /// longer than a harmless outage while there was a quorum without it.
+  /// longer than a harmless outage while there was a quorum without it. If it shares its host with other
+  /// members, and all of them have been away together, 5.3 s take the place of the peer timeout.
   void check(const membership::View& view, const membership::Member& lost, Time now) const;
 
  private:
@@ -31,9 +32,12 @@ class WriteOffChecker {
   };
   enum class Quorum : std::uint8_t { none, with_it, without_it };
 
+  /// Whether none of these members has been in a quorum for so long, and for longer than a harmless outage while there
+  /// was one.
+  bool were_away(const membership::View& view, const membership::SlotSet& lost, Duration least, Time now) const;
   /// Whether members that are awake and reach each other, if only through others, are a quorum at that time. At worst
   /// a lossy link is cut, and only members pass news on. At best it is whole, and any host serves as a relay.
-  Quorum quorum_at(Time time, const membership::View& view, const membership::Member& lost, bool at_worst) const;
+  Quorum quorum_at(Time time, const membership::View& view, const membership::SlotSet& lost, bool at_worst) const;
 
   const Topology& topology_;
   std::vector<std::tuple<Span, std::uint32_t, std::uint32_t>> cuts_;
