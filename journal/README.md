@@ -26,6 +26,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
 - [slurm.md](slurm.md): how a batch script keeps Slurm's record of a surviving job true.
 - [mpi-lost-machines.md](mpi-lost-machines.md): how `sennit mpirun` tells a lost machine from a paused rank, and ends the job.
+- [waiting-makes-no-load.md](waiting-makes-no-load.md): whom a waiting collective watches, and `Endpoint::watch`.
+- [dark-machines.md](dark-machines.md): why a machine that answers nothing is written off after 6 s, and what that costs.
 - [endings.md](endings.md): how a job's end becomes an exit status, and why a lost team needs the caller's word.
 - [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [rolls.md](rolls.md): why a history begins only on the user's word, and how a job knows that it has enough disks, with a model.

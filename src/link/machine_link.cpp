@@ -16,6 +16,8 @@ constexpr std::uint64_t kArrivalMask = (1U << kArrivalBits) - 1;
 constexpr std::uint64_t kMostLeadMs = 1000;  // A neighbour may have read the clock after we did.
 // A stamp that seems older still is new, or is of another machine at that address.
 constexpr Duration kLongestReplay = std::chrono::hours(1);
+// A proof is a round trip old when it comes, and a path may have to be found before the next question is answered.
+constexpr int kRoundTripsToBeHeard = 4;
 
 // In `RemoteProcess::report`.
 constexpr std::uint64_t kBehind = 1 << 16, kExited = 1 << 17;
@@ -46,6 +48,7 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
   state_.watched_at.raise(now);
   stay_awake(now);
   RemoteMachine& machine = state_.machine_at(peer, now);
+  urgent = urgent || is_pressed(peer, now);
   const Time asked = machine.asked_at.get();
   if (pace_.next_question(machine, asked, urgent) <= now && machine.asked_at.replace(asked, now)) {
     const bool is_retry = machine.has_left_unanswered(asked) && now - asked < options_.timeout;
@@ -61,6 +64,15 @@ Time MachineLink::watch(const Address& peer, bool urgent, Time now) {
   const Time next =
       pace_.next_question(machine, machine.asked_at.get(), urgent) + random_.between({}, pace_.fastest() / 4);
   return std::min(next, ask_if_unlisted(machine, peer, urgent, now));
+}
+
+Duration MachineLink::press(const Address& peer, Time now) {
+  RemoteMachine& machine = state_.machine_at(peer, now);
+  machine.pressed_at.raise(now);
+  if (now - machine.asked_at.get() >= interval()) return Duration::zero();
+  const Duration round_trip = machine.min_rtt.get() + Duration(machine.queueing_delay);
+  const Time heard = std::max(machine.echoed_at.get(), machine.questioned_at.get());
+  return std::max(now - heard - kRoundTripsToBeHeard * round_trip, Duration::zero());
 }
 
 // The speaker and the deputy may have stopped, and only the peer is sure to have a path.

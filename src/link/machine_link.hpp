@@ -59,6 +59,13 @@ class MachineLink {
   /// Asks the peer's machine about it, if that is due. Returns when to call again, for as long as the peer is waited
   /// for. It is `urgent` if the peer is about to be given up.
   Time watch(const Address& peer, bool urgent, Time now);
+  /// Makes the questions to the peer's machine urgent for an `interval`. Returns for how long no process there has
+  /// asked or answered ours, less the time that it would need to be heard after an outage; or 0 if it is not being
+  /// asked.
+  Duration press(const Address& peer, Time now);
+  bool is_pressed(const Address& peer, Time now) const {
+    return now - state_.machine_at(peer, now).pressed_at.get() < interval();
+  }
   /// An `incarnation` of 0 stands for any. Without one there is no report.
   std::optional<Report> report_on(const Address& peer, std::optional<std::uint64_t> incarnation, Time now) const;
   /// Whether this endpoint was behind at its last mark.

@@ -41,6 +41,7 @@ struct RemoteMachine {
   std::atomic<float> loss;             ///< A moving average of how often a retry was needed.
   std::atomic<std::uint32_t> answers;  ///< How many are in that average.
   SharedTime search_turn;    ///< When a process of ours last began to look for another path for the heartbeats.
+  SharedTime pressed_at;     ///< When `MachineLink::press` was last called for it.
   SharedTime questioned_at;  ///< When a question last came from there.
 
   Relaxed<Duration> keepalive_wait;  ///< How long keepalives have lately waited, in queues or for either side's core.

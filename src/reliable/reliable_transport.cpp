@@ -140,6 +140,10 @@ class ReliableTransport final : public Transport {
   bool seems_vacant(PeerIndex peer, Time now) const override { return exit_proofs_.seems_vacant(peer, now); }
 
   Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
+  Duration press_machine_of(PeerIndex peer, Time now) override {
+    if (!liveness_.watching(peer)) return {};
+    return std::min(silence_of(peer, now), link_.press(sessions_.address_of(peer), now));
+  }
   bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = sessions_.find(peer);

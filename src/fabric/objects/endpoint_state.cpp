@@ -125,6 +125,12 @@ Duration EndpointState::silence_of(Peer peer) {
   return index ? stack_->silence_of(*index) : Duration::zero();
 }
 
+Duration EndpointState::press_machine_of(const Address& address) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().table().find(address) : std::nullopt;
+  return index ? stack_->press_machine_of(*index) : Duration::zero();
+}
+
 Time EndpointState::last_local_proof_of(const Address& address) {
   const auto locked = lock();
   const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().table().find(address) : std::nullopt;

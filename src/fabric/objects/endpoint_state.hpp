@@ -99,6 +99,8 @@ class EndpointState : public InDomain {
   bool uses_tcp() const { return port_.uses_tcp(); }
   PeerPath path(Peer peer);
   Duration silence_of(Peer peer);
+  /// See `Transport::press_machine_of`.
+  Duration press_machine_of(const Address& address);
   /// See `shm::LocalTransport::last_proof_of`.
   Time last_local_proof_of(const Address& address);
   void leave_last_words(std::uint64_t words);

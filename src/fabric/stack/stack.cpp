@@ -224,6 +224,10 @@ Duration Stack::silence_of(PeerIndex peer) {
   return std::max(over(datagrams_), over(shm_));
 }
 
+Duration Stack::press_machine_of(PeerIndex peer) {
+  return datagrams_ ? datagrams_->press_machine_of(peer, now()) : Duration::zero();
+}
+
 std::span<std::uint64_t> Stack::open_path_notes() {
   const std::uint64_t topic = peers_->domain().fabric->key().derive("path notes 1", {bytes_of(port_.address().ip)});
   return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();

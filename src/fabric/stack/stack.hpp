@@ -93,6 +93,7 @@ class Stack {
     return last_bounce_.first == to && last_bounce_.second >= since;
   }
   Duration silence_of(PeerIndex peer);
+  Duration press_machine_of(PeerIndex peer);
   Time last_local_proof_of(PeerIndex peer) const { return shm_ ? shm_->last_proof_of(peer) : Time{}; }
 
   /// `ok` while the transports run, and afterwards the reason why they stopped.

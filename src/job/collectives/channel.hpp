@@ -60,6 +60,8 @@ class Channel {
   /// The last words of some endpoint that has had this address, and is gone. Only they can tell which that was.
   virtual std::optional<std::uint64_t> words_left_at(const Address& /*address*/) { return std::nullopt; }
   virtual Duration silence_of(const Address& /*peer*/) { return {}; }
+  /// See `Transport::press_machine_of`.
+  virtual Duration press_machine_of(const Address& /*peer*/) { return {}; }
   /// When a peer in shared memory was last known to be alive. For any other it is the clock's origin.
   virtual Time last_local_proof_of(const Address& /*peer*/) { return {}; }
   /// Whether small messages for the ranks of another machine can share one send. All members give the same answer.

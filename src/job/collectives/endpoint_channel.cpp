@@ -93,6 +93,10 @@ Duration EndpointChannel::silence_of(const Address& peer) try {
   return Duration::zero();
 }
 
+Duration EndpointChannel::press_machine_of(const Address& peer) {
+  return endpoint_ != nullptr ? fabric::Access::state(*endpoint_)->press_machine_of(peer) : Duration::zero();
+}
+
 Time EndpointChannel::last_local_proof_of(const Address& peer) {
   return endpoint_ != nullptr ? fabric::Access::state(*endpoint_)->last_local_proof_of(peer) : Time{};
 }

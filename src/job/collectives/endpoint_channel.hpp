@@ -24,6 +24,7 @@ class EndpointChannel final : public Channel {
   std::optional<std::uint64_t> last_words_of(const Address& peer) override;
   std::optional<std::uint64_t> words_left_at(const Address& address) override;
   Duration silence_of(const Address& peer) override;
+  Duration press_machine_of(const Address& peer) override;
   Time last_local_proof_of(const Address& peer) override;
   bool can_bundle() const override;
   std::uint64_t draw_memory_name() override;

@@ -124,7 +124,8 @@ void Contacts::look_for_silence() {
   const bool was_paused = now_ - next_look_ > grace;
   Duration wait = patience - grace;
   for (auto& [member, contact] : contacts_) {
-    const Duration left = patience - grace - (contact.watching ? channel_.silence_of(member.monitor) : Duration());
+    const Duration silence = contact.watching ? channel_.silence_of(member.monitor) : Duration();
+    const Duration left = patience - grace - silence;
     if (left > Duration::zero()) {
       if (contact.watching && membership_.news().suspicions.suspected(member.slot))
         membership_.contact_in_touch(member, channel_.last_local_proof_of(member.monitor), now_);
@@ -136,6 +137,9 @@ void Contacts::look_for_silence() {
     if (contact.overdue_at == kNever || was_paused) contact.overdue_at = now_ + (was_paused ? patience : grace);
     if (now_ >= contact.overdue_at) membership_.contact_overdue(member);
     if (now_ < contact.overdue_at) wait = std::min({wait, contact.overdue_at - now_, grace});
+    if (now_ < contact.overdue_at || !membership_.doubts_machine_of(member, silence)) continue;
+    membership_.machine_unheard(member, channel_.press_machine_of(member.monitor));
+    wait = std::min(wait, grace / 4);
   }
   next_look_ = now_ + wait;
 }

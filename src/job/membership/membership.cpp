@@ -430,6 +430,41 @@ void Membership::contact_in_touch(const Member& contact, Time proof, Time now) {
   if (proof > now - own_turn && waiting.contains(contact.slot)) news_.suspicions.refute(contact.slot);
 }
 
+bool Membership::doubts_machine_of(const Member& contact, Duration silence) const {
+  if (silence < peer_timeout_ / 2) return false;
+  if (standing_ != Standing::member || finished() || contact.shares_machine(self_) || !view_->contains(contact))
+    return false;
+  return missed_.contains(contact.slot) &&
+         (news_.suspicions.counter(contact.slot) & Suspicions::kDark) != Suspicions::kDark &&
+         !company_of(contact.slot).empty();
+}
+
+// The silence is that after which this member would have asked the questions itself, and have seen them stand.
+void Membership::machine_unheard(const Member& contact, Duration silence) {
+  if (silence < peer_timeout_ / 8 + silences_.dark_timeout() || followed_ != news_.suspicions) return;
+  const SlotSet machine = company_of(contact.slot);
+  if (!silences_.missed_for(silences_.dark_timeout()).includes(machine)) return;
+  accusations_.push_back({contact, Errc::peer_unreachable, true, !news_.revoked});
+  news_.suspicions.confirm(machine, Suspicions::kDark);
+  note_failure(contact.slot);
+}
+
+SlotSet Membership::company_of(Slot slot) const {
+  const SlotSet company = overlay_->machine_of(slot) & members_;
+  return company.size() > 1 ? company : SlotSet{};
+}
+
+SlotSet Membership::dark_machines() const {
+  const SlotSet reported = news_.suspicions.accusations(Suspicions::kDark).suspected();
+  SlotSet dark;
+  for (SlotSet left = reported; !left.empty();) {
+    const SlotSet machine = company_of(left.bounds.front());
+    if (reported.includes(machine)) dark |= machine;
+    left -= machine.empty() ? SlotSet::of(left.bounds.front()) : machine;
+  }
+  return dark;
+}
+
 void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
   if (standing_ == Standing::member && last_words.value_or(0) != 0 && view_->contains(contact))
     follow_last_words(contact, *last_words);
@@ -544,6 +579,7 @@ void Membership::follow_suspicions() {
   missed_ = missed_ & silent_;
 
   const SlotSet fresh = silences_.follow(suspicions, has_quorum);
+  silences_.follow_dark(dark_machines());
   std::erase_if(questioned_, [this](const Member& member) { return !silent_.contains(member.slot); });
   const Overlay::Neighbours last = std::exchange(neighbours_, overlay_->neighbours(unsuspected, possible));
   voting_ = present_ == unsuspected ? neighbours_ : overlay_->neighbours(present_, possible);

@@ -99,6 +99,11 @@ class Membership {
   /// Call when a suspect is watched, and not overdue. If it is on this machine, `proof` is when it was last known to be
   /// alive. Its monitor may be waiting for a core or for the disk, so an older question is refuted for it.
   void contact_in_touch(const Member& contact, Time proof, Time now);
+  /// Whether this member has long missed the contact, which may be lost with its whole machine, and has yet to find
+  /// that dark.
+  bool doubts_machine_of(const Member& contact, Duration silence) const;
+  /// Call, while it does, with the time for which nothing on that machine has answered.
+  void machine_unheard(const Member& contact, Duration silence);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
   /// The member on this machine that this candidate is to replace, if its last words are not yet known; or null.
   const Member* unheard_predecessor() const;
@@ -210,6 +215,11 @@ class Membership {
   void look_for_predecessor(const Member& candidate);
   std::vector<const Member*> others_on_machine_of(const Member& member) const;
   void suspect(const Member& member, bool of_silence);
+  /// The members on the machine of this one; or none if it is alone there, since its own pause would
+  /// then look like the machine's silence.
+  SlotSet company_of(Slot slot) const;
+  /// The suspects on those machines of which all members are reported dark.
+  SlotSet dark_machines() const;
   void follow_suspicions();
   void judge_silences();
   void strike_own_team_for_silence();

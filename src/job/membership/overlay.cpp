@@ -48,16 +48,31 @@ std::vector<std::uint32_t> arrange(std::span<const Member> members) {
 }  // namespace
 
 Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix, TableStore* store)
-    : view_(std::move(view)), radix_(radix), position_(view_->position_of(self)) {
+    : view_(std::move(view)), radix_(radix) {
   const Table<Member>& members = view_->members;
   table_ = Table<std::uint32_t>::find_or_make(store, table_name("overlay", members.name()), 2 * members.size() + 2,
                                               [&] { return arrange(members); });
   order_ = std::span(table_).subspan(1, members.size());
   starts_ = std::span(table_).subspan(1 + members.size(), table_.front() + 1);
-  if (order_[position_] != position_) position_ = std::ranges::find(order_, position_) - order_.begin();
-  machine_ = std::ranges::upper_bound(starts_, position_) - starts_.begin() - 1;
-  for (std::size_t position = starts_[machine_]; position < starts_[machine_ + 1]; ++position)
-    local_.append(at(position).slot);
+  position_ = position_of(self);
+  machine_ = machine_at(position_);
+  local_ = slots_on(machine_);
+}
+
+std::size_t Overlay::position_of(Slot slot) const {
+  const std::size_t rank = view_->position_of(slot);
+  return order_[rank] == rank ? rank : std::ranges::find(order_, rank) - order_.begin();
+}
+
+std::size_t Overlay::machine_at(std::size_t position) const {
+  return std::ranges::upper_bound(starts_, position) - starts_.begin() - 1;
+}
+
+SlotSet Overlay::slots_on(std::size_t machine) const {
+  SlotSet slots;
+  for (std::size_t position = starts_[machine]; position < starts_[machine + 1]; ++position)
+    slots.append(at(position).slot);
+  return slots;
 }
 
 const Member* Overlay::first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const {

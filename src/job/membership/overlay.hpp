@@ -39,13 +39,18 @@ class Overlay {
   const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
   /// The members of this machine.
   const SlotSet& local() const { return local_; }
-  /// The first of them that is among `slots`, or null.
+  /// The members of the machine that has this one.
+  SlotSet machine_of(Slot slot) const { return slots_on(machine_at(position_of(slot))); }
+  /// The first of this machine's members that is among `slots`, or null.
   const Member* first_local_of(const SlotSet& slots) const {
     return first_of(slots, starts_[machine_], starts_[machine_ + 1]);
   }
 
  private:
   const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
+  std::size_t position_of(Slot slot) const;
+  std::size_t machine_at(std::size_t position) const;
+  SlotSet slots_on(std::size_t machine) const;
   const Member* first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const;
   void add_machine_ring(Neighbours& neighbours, const SlotSet& present, const SlotSet& possible) const;
 

@@ -16,12 +16,26 @@ SlotSet Silences::follow(const Suspicions& suspicions, bool has_quorum) {
     if (followed_.by_counter.contains(counter)) standing |= slots & followed_.by_counter.at(counter);
   }
   for (Question& question : questions_) question.slots = question.slots & standing;
+  reported_dark_ = reported_dark_ & standing;
   const SlotSet fresh = followed_.suspected() - standing;
   questions_.push_back({fresh, counted_});
   std::erase_if(questions_, [](const Question& question) { return question.slots.empty(); });
   has_quorum_ = has_quorum;
   vote_on(suspicions.accusations());
   return fresh;
+}
+
+// A machine that is back from a cut of its own brings a question together with its verdict, and both are stale.
+void Silences::follow_dark(const SlotSet& dark) {
+  dark_ = dark_ & dark & reported_dark_;
+  dark_ |= (dark - reported_dark_) & missed_for(dark_timeout() / 2);
+  reported_dark_ = dark;
+}
+
+SlotSet Silences::found() const {
+  SlotSet slots = missed_for(timeout_);
+  if (!dark_.empty()) slots |= dark_ & missed_for(dark_timeout());
+  return slots;
 }
 
 void Silences::vote_on(const Suspicions& accusations) {
@@ -47,9 +61,13 @@ void Silences::merge(const SlotSet& finders, const Suspicions& theirs, const Sus
 }
 
 Time Silences::next_count() const {
-  const auto open =
-      std::ranges::find_if(questions_, [this](const Question& q) { return left_of(q) > Duration::zero(); });
-  return has_quorum_ && open != questions_.end() ? last_count_ + std::min(tick(), left_of(*open)) : kNever;
+  Time next = kNever;
+  for (const Question& question : questions_) {
+    for (const Duration left : {left_of(question), left_of(question) - (timeout_ - dark_timeout())}) {
+      if (has_quorum_ && left > Duration::zero()) next = std::min(next, last_count_ + std::min(tick(), left));
+    }
+  }
+  return next;
 }
 
 }  // namespace sennit::membership

@@ -5,6 +5,10 @@
 // it, on a clock that runs only while it is awake and in touch with a quorum. When those about all the accused have
 // stood for the whole peer timeout, it joins the *finders*. That vote holds for exactly those accusations, at those
 // counters. Other questions do not hold it up, since in a large and overloaded job there may always be one.
+//
+// The peer timeout leaves one lossy pair of ports 3.5 s in which to get through after the longest harmless outage. A
+// whole machine has many pairs, and any refutation reaches everybody. So where all its members are under question, and
+// a machine that watches it has found it dark, the questions need only stand a little longer than such an outage.
 #pragma once
 
 #include <vector>
@@ -27,9 +31,13 @@ class Silences {
   void vote(Slot self);
   /// Takes in another member's finders, which are for `theirs`, unless `ours` has moved on from that.
   void merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours);
+  /// Takes the suspects whose whole machines are now reported dark. Call it after `follow`.
+  void follow_dark(const SlotSet& dark);
 
+  /// For how long a question about a dark machine must stand: 5.3 s of the default 8.5, where a harmless outage has 5.
+  Duration dark_timeout() const { return timeout_ * 5 / 8; }
   /// The suspects that this member has found silent.
-  SlotSet found() const { return missed_for(timeout_); }
+  SlotSet found() const;
   /// The suspects against which this member has counted at least so much time.
   SlotSet missed_for(Duration time) const;
   const SlotSet& finders() const { return finders_; }
@@ -56,6 +64,8 @@ class Silences {
   /// The suspicions that `questions_` follows, and the accusations that `finders_` have voted on.
   Suspicions followed_, voted_on_;
   SlotSet finders_;
+  /// The suspects that were last reported dark, and those of them whose report counts.
+  SlotSet reported_dark_, dark_;
 };
 
 }  // namespace sennit::membership

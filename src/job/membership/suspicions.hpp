@@ -3,6 +3,7 @@
 // again, and the higher value wins. So the accusations that both sides of a partition have made vanish when it heals.
 // A suspicion begins as a *question*, when a member is overdue, and sets the counter's lowest bit. It becomes an
 // *accusation*, which sets the next bit too, when somebody has missed the member for the whole timeout.
+// The third bit says that the accuser has found the member's whole machine *dark*: nothing there answers at all.
 // That a process has exited is certain, and final.
 #pragma once
 
@@ -15,6 +16,8 @@ namespace sennit::membership {
 
 struct Suspicions {
   static constexpr std::uint32_t kExited = UINT32_MAX;
+  /// The low bits of a counter at each stage of a suspicion.
+  static constexpr std::uint32_t kQuestion = 1, kAccusation = 3, kDark = 7;
 
   std::uint32_t counter(Slot slot) const {
     const auto found = std::ranges::find_if(by_counter, [&](const auto& entry) { return entry.second.contains(slot); });
@@ -35,14 +38,15 @@ struct Suspicions {
   Suspicions questions() const {
     Suspicions asked;
     for (const auto& [value, slots] : by_counter) {
-      if (value % 2 == 1 && value != kExited) asked.by_counter[value & ~2U] |= slots;
+      if (value % 2 == 1 && value != kExited) asked.by_counter[(value & ~kDark) | kQuestion] |= slots;
     }
     return asked;
   }
   /// Those of them that have become accusations.
-  Suspicions accusations() const {
+  Suspicions accusations(std::uint32_t stage = kAccusation) const {
     Suspicions made = *this;
-    std::erase_if(made.by_counter, [](const auto& entry) { return entry.first % 4 != 3 || entry.first == kExited; });
+    std::erase_if(made.by_counter,
+                  [&](const auto& each) { return (each.first & stage) != stage || each.first == kExited; });
     return made;
   }
 
@@ -51,13 +55,13 @@ struct Suspicions {
     by_counter[to] |= slots;
     std::erase_if(by_counter, [](const auto& entry) { return entry.second.empty(); });
   }
-  void note_silence(Slot slot) { raise(SlotSet::of(slot), counter(slot) | 1); }
+  void note_silence(Slot slot) { raise(SlotSet::of(slot), counter(slot) | kQuestion); }
   /// Makes accusations of the questions about these members.
-  void confirm(const SlotSet& slots) {
+  void confirm(const SlotSet& slots, std::uint32_t stage = kAccusation) {
     const Suspicions standing = questions();
-    for (const auto& [value, asked] : standing.by_counter) raise(asked & slots, value | 3);
+    for (const auto& [value, asked] : standing.by_counter) raise(asked & slots, value | stage);
   }
-  void refute(Slot slot) { raise(SlotSet::of(slot), (counter(slot) | 3) + 1); }
+  void refute(Slot slot) { raise(SlotSet::of(slot), (counter(slot) | kDark) + 1); }
   void note_exit(Slot slot) { raise(SlotSet::of(slot), kExited); }
   /// Takes in what another knows of these members.
   void merge(const Suspicions& other, const SlotSet& members) {

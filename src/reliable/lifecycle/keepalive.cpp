@@ -60,7 +60,8 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
     asked.again = asked.sent ? due(peer, standing, now) : now + admission.retry_after;
     needs_link |= !asked.sent;
   }
-  if (needs_link) asked.at_latest = link_.watch(address, standing.urgent, now);
+  if (needs_link || (standing.in_doubt && link_.is_pressed(address, now)))
+    asked.at_latest = link_.watch(address, standing.urgent, now);
   return asked;
 }
 

@@ -87,6 +87,43 @@ TEST(WriteOff, TakesTheWholeTimeoutHoweverStaleTheAccusationIs) {
   }
 }
 
+/// The last of three machines has these of its ranks paused. Rank 0 misses them, and says for how long their machine
+/// has been silent. Returns whether anybody is written off after 7 s.
+bool is_written_off_early(Slot per_machine, const std::set<std::size_t>& paused, const auto& machine_silence_after) {
+  SmallJob job(3 * per_machine, per_machine);
+  job.paused = paused;
+  for (Duration waited = 1s; waited < 7s; waited += kStep) {
+    for (const std::size_t process : paused) {
+      job[0].contact_overdue(job[process].self());
+      if (job[0].doubts_machine_of(job[process].self(), waited))
+        job[0].machine_unheard(job[process].self(), machine_silence_after(waited));
+    }
+    job.pass(kStep);
+  }
+  const bool is_lost = !job.vacant_for(1).empty();
+  EXPECT_EQ(job[1].revoked(), is_lost);
+  return is_lost;
+}
+
+TEST(WriteOff, IsQuickerOnlyForAWholeMachineOfSeveralRanksThatAnswersNothing) {
+  EXPECT_TRUE(is_written_off_early(3, {6, 7, 8}, std::identity()));
+  EXPECT_FALSE(is_written_off_early(3, {6, 7, 8}, [](Duration) { return 1s; }));
+  EXPECT_FALSE(is_written_off_early(3, {6, 7}, std::identity()));
+  EXPECT_FALSE(is_written_off_early(1, {2}, std::identity()));
+}
+
+TEST(WriteOff, AStaleReportOfADarkMachineShortensNothing) {
+  SmallJob job(6, 2);
+  job.paused = {4, 5};
+  Report stale = job[2].report_for(job[0].self(), false);
+  stale.news.suspicions.raise({{4, 6}}, Suspicions::kDark);
+  job[0].take(stale);
+  job.pass(8s);
+  EXPECT_EQ(job.vacant_for(0), kNobody);
+  job.pass(2s);
+  EXPECT_EQ(job.vacant_for(0), (std::vector<Slot>{4, 5}));
+}
+
 TEST(WriteOff, ALeaderThatCannotHearTheRefutationConvincesNobody) {
   SmallJob job(3);
   job.paused = {1};

@@ -276,6 +276,7 @@ void define_recovery(CLI::App& command) {
   command.add_flag("--shrink", options->shrink, "Nobody replaces the lost");
   command.add_flag("--single-packets", options->single_packets, "Sockets send no bursts, and need less address space");
   add_duration<std::milli>(command, "--calm-ms", options->calm, "When the loss comes; 5000 by default");
+  add_duration<std::milli>(command, "--outage-ms", options->outage, "The machines are only cut off, for so long");
   add_duration<std::milli>(command, "--limit-ms", options->limit, "When to give up");
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_recovery(scenario, *options); });
 }

@@ -22,6 +22,9 @@ class ProcessChannel final : public collectives::Channel {
   Duration silence_of(const Address& peer) override {
     return process_.silence_of(process_.peer(topology_.node_at(peer)));
   }
+  Duration press_machine_of(const Address& peer) override {
+    return process_.press_machine_of(process_.peer(topology_.node_at(peer)));
+  }
 
   void completed(const Completion& completion) { completions_.push_back(completion); }
   void deliver_to(collectives::Engine& engine);

@@ -96,6 +96,7 @@ class LargeRecovery {
     world_.network.take_loads();
     world_.scheduler.run_for(idling);
     figures.add("idle_packets_a_second_busiest", std::ranges::max(world_.network.take_loads()) / to_seconds(idling));
+    if (options_.outage != Duration::zero()) return suffer_outage(figures), figures;
 
     const Time struck = world_.now(), limit = struck + options_.limit;
     strike(first_victims(), limit);
@@ -178,6 +179,19 @@ class LargeRecovery {
     std::set<Slot> victims{first};
     for (const std::uint32_t host : hosts) victims.merge(slots_of(host));
     return victims;
+  }
+
+  void suffer_outage(Figures& figures) {
+    const Time begin = world_.now(), end = begin + options_.outage;
+    for (const Slot slot : first_victims()) {
+      if (slot % per_host_ != 0) continue;
+      const Node node = node_of(slot, slot / per_host_);
+      world_.network.network_faults().add_cut({Cut::kAnyone, node, begin, end, 0, per_host_});
+      world_.network.network_faults().add_cut({node, Cut::kAnyone, begin, end, 0, per_host_});
+    }
+    world_.scheduler.run_for(options_.outage + process_.library.settings.peer_timeout);
+    const auto is_revoked = [](const auto& rank) { return rank->membership.revoked(); };
+    figures.expect("epochs_ended", std::max<double>(halts_, std::ranges::any_of(ranks_, is_revoked)), 0);
   }
 
   /// Returns once somebody has detected it.

@@ -140,6 +140,28 @@ TEST(LargeRecovery, FindsASilentRackInOneTimeout) {
   expect_quick_recovery({.lost_machines = 10, .adjacent = true, .leader = true, .silent = true});
 }
 
+TEST(LargeRecovery, GoesOnWithinSevenSecondsOfAMachinesSilenceAndEightOfATwentieths) {
+  for (const auto& [machines, limit_ms] : {std::pair(1U, 7000), std::pair(2U, 8000)}) {
+    const Figures figures =
+        run_recovery({.topology = {.nodes_per_host = 4, .round_trip = std::chrono::milliseconds(2)}},
+                     {.ranks = 160, .lost_machines = machines, .silent = true});
+    EXPECT_TRUE(figures.all_right());
+    EXPECT_LT(figures["detection_ms"] + figures["recovery_ms"], limit_ms);
+  }
+}
+
+// Two machines are the worst case, since no third passes a refutation on.
+TEST(LargeRecovery, AMachinesOutageOfNearlyFiveSecondsEndsNoEpochUnderHeavyLoss) {
+  using std::chrono::milliseconds;
+  for (std::uint32_t seed = 1; seed <= 60; ++seed) {
+    const milliseconds round_trip(seed % 3 == 0 ? 300 : 1);
+    const Figures figures = run_recovery(
+        {.topology = {.nodes_per_host = 2, .round_trip = round_trip}, .loss = 0.3, .seed = seed},
+        {.ranks = seed % 2 == 0 ? 4U : 10U, .calm = milliseconds(4000 + 37 * seed), .outage = milliseconds(4990)});
+    EXPECT_TRUE(figures.all_right()) << "seed " << seed;
+  }
+}
+
 TEST(Survival, SeedsThatOnceFailedPass) {
   expect_clean_seeds(run_survival, {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857});
 }

@@ -61,6 +61,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   void leave_last_words(std::uint64_t words) { world_.witnesses.leave_last_words(node_, words); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer) const;
   Duration silence_of(PeerIndex peer) { return transport_->silence_of(peer, clock_.read(world_.now())); }
+  Duration press_machine_of(PeerIndex peer) { return transport_->press_machine_of(peer, clock_.read(world_.now())); }
   void open_region(RegionKey key, Bytes memory, const RegionOptions& options = {});
   void close_region(RegionKey key, Bytes memory);
 
