@@ -160,6 +160,11 @@ Words for_open_mpi(int version, const Words& arguments) {
   constexpr char kKeepalive[] = "oob_tcp_keepalive_time";
   if (version >= 5 && wants_fault_tolerance(arguments) && !given_parameter(arguments, kKeepalive))
     words.insert(words.end(), {"--prtemca", kKeepalive, "0"});
+  // Under Slurm its daemons are one step, which would be killed as a whole once a node is found down.
+  if (constexpr char kOfSrun[] = "plm_slurm_args"; version >= 5 && wants_fault_tolerance(arguments) &&
+                                                   std::getenv("SLURM_JOB_ID") != nullptr &&
+                                                   !given_parameter(arguments, kOfSrun))
+    words.insert(words.end(), {"--prtemca", kOfSrun, "--no-kill --kill-on-bad-exit=0"});
   if (version >= 5 && wants_fault_tolerance(arguments)) std::ranges::copy(wrap_ranks(), std::back_inserter(words));
   const Words flags = open_mpi_exports();
   // In version 5, the ranks that MPI_Comm_spawn starts get only the variables that this parameter lists.

@@ -11,7 +11,7 @@ static const Scenarios kTable{
       cluster 4
       case $1 in
         crash)
-          start_farm 150 --nodes 3 --ntasks-per-node 2
+          start_farm 300 --nodes 3 --ntasks-per-node 2
           signal_rank KILL 1
           ends COMPLETED 0
           has 1 'signal 9.*restarting it' ;;
@@ -82,6 +82,21 @@ static const Scenarios kTable{
       unset FI_PROVIDER_PATH
       FI_SENNIT_REPORT=1 passes ^finished slurm timeout 60 "$sennit" srun -N 2 -n 2 $program
       has + 'sennit: endpoint .* closed.* sessions_opened'
+    )sh"},
+    {.name = "ulfm_job_outlasts_node_that_is_down", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/slurm.sh"
+      . "$project/tests/bindings/libfabric/scenarios/mpi.sh"
+      from=$project/tests/bindings/libfabric/scenarios/programs compile endings
+      cluster 3
+      submit --nodes 3 --ntasks-per-node 1 -- --mpi -- --with-ft ulfm --bind-to none --mca mpi_yield_when_idle 1 \
+        $program finish 1
+      control await 100 3 ^started
+      lose 3
+      control await 100 1 'Node failure on h3'
+      sleep 3
+      touch go
+      ends COMPLETED 0
+      has 2 ^finished
     )sh"},
     {.name = "mpi_job_has_true_record",
      .cases = {"finish", "crash", "notice", "lost_node", "lost_batch_host"},
