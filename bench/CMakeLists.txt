@@ -22,6 +22,9 @@ target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit
 add_executable(hub-cost hub_cost.cpp)
 target_link_libraries(hub-cost PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 
+add_executable(fan-in-cost fan_in_cost.cpp)
+target_link_libraries(fan-in-cost PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 # The night over the baselines, for bench/run compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 function(mpi_program name sources)

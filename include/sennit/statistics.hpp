@@ -61,6 +61,9 @@ namespace sennit {
   X(packets_bundled, "packets in those bundles")                                                   \
   X(packets_handed_on, "packets taken out of bundles, for this process or its neighbours")         \
   X(packets_sent_on, "of those, packets for a process that slept or had no room")                  \
+  X(turns_parked, "small sends left for a neighbour to take to a busy receiver") \
+  X(carriers_missed, "times that such sends left without a grant, since no carrier took them") \
+  X(packets_fanned_in, "packets of a machine's processes that came here in one bundle") \
   X(packets_predicted, "small packets that were taken in by the short path") \
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \
   X(hellos_repeated, "handshake packets sent again")                                               \

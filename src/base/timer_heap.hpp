@@ -23,6 +23,9 @@ class TimerHeap {
 
   Time next_deadline() const { return next_; }
 
+  /// What is to be done then, if anything is.
+  std::optional<T> next() const { return entries_.empty() ? std::nullopt : std::optional<T>(T(entries_.front().what)); }
+
   std::optional<T> pop_due(Time now) {
     if (next_ > now || entries_.empty()) return std::nullopt;
     SENNIT_ASSERT(entries_.front().when() == next_);

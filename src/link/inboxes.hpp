@@ -6,12 +6,13 @@
 
 #include "link/inbox.hpp"
 #include "link/shared_words.hpp"
+#include "link/trays.hpp"
 
 namespace sennit::link {
 
 class Inboxes {
  public:
-  static constexpr std::size_t kSlots = 256;
+  static constexpr std::size_t kSlots = Trays::kSlots;
 
   /// The endpoint that reads an inbox. A free slot has port 0.
   struct alignas(4) Owner {
@@ -32,6 +33,8 @@ class Inboxes {
   void release(std::uint8_t slot, Owner owner) { owners_[slot].compare_exchange_strong(owner, {}); }
   Owner owner_of(std::uint8_t slot) const { return owners_[slot].load(std::memory_order_relaxed); }
   Inbox& operator[](std::uint8_t slot) { return inboxes_[slot]; }
+  /// An endpoint's tray has the same slot as its inbox.
+  Trays& trays() { return trays_; }
   /// Until when these endpoints do without bundles, because one of them has found that they do not pay.
   SharedTime& suspended_until() { return suspended_until_; }
 
@@ -39,6 +42,7 @@ class Inboxes {
   SharedTime suspended_until_;
   std::atomic<std::uint32_t> identity_;
   std::array<std::atomic<Owner>, kSlots> owners_;
+  Trays trays_;
   std::array<Inbox, kSlots> inboxes_;
 };
 

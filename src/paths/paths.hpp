@@ -67,7 +67,12 @@ class Paths {
   bool may_stripe(const Address& peer) const { return !peers_.empty() && peers_.has_several_pairs(peer); }
   /// Whether the peer is reached at its own address, with ECN and offload.
   bool is_plain(const Address& peer) const {
-    return (peers_.empty() || peers_.route(peer) == nullptr) && ecn_.allows(peer) && offload_.allows(peer);
+    return is_on_default_path(peer) && ecn_.allows(peer) && offload_.allows(peer);
+  }
+  bool is_on_default_path(const Address& peer) const { return peers_.empty() || peers_.route(peer) == nullptr; }
+  /// How to send data on the default path, whatever the peer's own is.
+  Departure plain_departure(const Address& peer) const {
+    return {.to = peer, .ecn = ecn_.allows(peer), .offload = offload_.allows(peer)};
   }
   bool on_detour(const Address& peer) const { return peers_.path_to(peer).relayed; }
   /// When the peer last responded to a trial of the present search, or else when its path was last chosen.

@@ -17,6 +17,14 @@
 
 namespace sennit::reliable {
 
+/// When fan-in bundles begin. journal/fan-in.md has the reasons. The simulator lowers them.
+struct FanInLimits {
+  std::size_t least_crowd = 16;  ///< The fewest endpoints of our machine, and the fewest peers of the receiver.
+  std::size_t direct = 1;        ///< How many of those may have unanswered packets there before the next one carries.
+  /// No grant is asked for if all the job's machines, each sending as much as ours, would send at most this.
+  std::size_t ungranted_bytes = 256 << 10;
+};
+
 struct Options {
   Settings settings;
   Secret job_key;
@@ -64,6 +72,7 @@ struct Options {
   lanes::Crew* crew =
       nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
   std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.
+  FanInLimits fan_in{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.
   const paths::Directory* directory = nullptr;

@@ -101,6 +101,7 @@ class ReliableTransport final : public Transport {
 
   int wait_descriptor() const override { return provider_.wait_descriptor(); }
   bool prepare_to_sleep() override {
+    active_sessions_.skip_needless_timers();
     return lane_input_.stop_reading() && provider_.prepare_to_sleep() && carrier_.prepare_to_sleep();
   }
 
@@ -114,6 +115,7 @@ class ReliableTransport final : public Transport {
     handshake_.turn_away_newcomers();
     lane_output_.stop_sharing();
     close_.begin();
+    fan_in_.begin_close();
     paths_.begin_close();
   }
   void cut_close_short(Time now) override { close_.cut_short(now); }
@@ -204,7 +206,7 @@ class ReliableTransport final : public Transport {
   Time next_timer() const {
     if (path_client_.wants_probes() || sessions_.has_aborted()) return Time{};
     return earliest(active_sessions_.next_deadline(), liveness_.next_deadline(), link_.next_deadline(),
-                    close_.next_deadline(), paths_.next_deadline());
+                    close_.next_deadline(), paths_.next_deadline(), open_bundles_.next_deadline());
   }
 
   [[gnu::noinline]] void run_timers(Time now) {
@@ -216,6 +218,7 @@ class ReliableTransport final : public Transport {
     if (now >= link_.next_deadline()) resets_.run(now);
     link_.run(now);
     session_timers_.run(now);
+    open_bundles_.run(now);
     close_.run(now);
     for (const PeerIndex peer : path_client_.take_probes()) {
       if (sessions_[peer].state != Session::State::closed) keepalive_.probe(peer, now);
@@ -339,7 +342,9 @@ class ReliableTransport final : public Transport {
                            paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
   ShortPath short_path_{client_.record_handler(), sessions_,   active_sessions_, network_, pacer_,     records_,
                         packet_builder_,          protection_, paths_,           grants_,  statistics_};
-  TxScheduler tx_scheduler_{client_, ready_list_,     active_sessions_, transmitter_, short_path_, bundler_,
+  FanIn fan_in_{options_, sessions_, active_sessions_, liveness_,    network_,    pacer_,
+                paths_,   carrier_,  bundler_,         transmitter_, ready_list_, statistics_};
+  TxScheduler tx_scheduler_{client_, ready_list_,     active_sessions_, transmitter_, short_path_, bundler_, fan_in_,
                             grants_, packet_builder_, records_,         network_,     statistics_, tracer_};
 
   // The life of a session.
@@ -366,8 +371,10 @@ class ReliableTransport final : public Transport {
   PacketInput packet_input_{client_,  sessions_,      active_sessions_, protection_, pages_,
                             records_, proof_of_life_, hellos_,          paths_,      congestion_monitor_,
                             grants_,  network_,       ready_list_,      statistics_, tracer_};
-  Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_, handshake_,   exit_proofs_, paths_,
-                               network_,  read_lag_,        link_,         link_client_, statistics_,  tracer_};
+  OpenBundles open_bundles_{sessions_, network_, ready_list_};
+  Demultiplexer demultiplexer_{sessions_,    active_sessions_, packet_input_, open_bundles_, handshake_,
+                               exit_proofs_, paths_,           network_,      read_lag_,     link_,
+                               link_client_, statistics_,      tracer_};
   LaneInput lane_input_{provider_,     crew_,    copies_,        sessions_,  network_,
                         packet_input_, carrier_, demultiplexer_, statistics_};
 

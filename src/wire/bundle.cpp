@@ -24,6 +24,19 @@ void write_segment_prefix(std::byte* to, std::uint64_t carrier_id) {
   Writer(to).put<kChecksumBytes>(0).put<8>(carrier_id).put<1>(unsigned(Kind::bundle));
 }
 
+void write_fan_in_prefix(std::byte* to, Segment::Place place) {
+  Writer(to + kChecksumBytes).put<2>(place.number).put<2>(place.count).put<4>(0);
+  to[kPrefixBytes - 1] = std::byte(Kind::bundle) | Segment::kFanInFlag;
+  add_checksum({to, kPrefixBytes});
+}
+
+std::optional<Segment::Place> read_fan_in_prefix(ConstBytes segment) {
+  const Segment::Place place{load<std::uint16_t>(&segment[kChecksumBytes]),
+                             load<std::uint16_t>(&segment[kChecksumBytes + 2])};
+  if (place.number >= place.count || !checksum_holds(segment.first(kPrefixBytes))) return std::nullopt;
+  return place;
+}
+
 Bytes write_labelled(std::byte* to, std::uint8_t slot, ConstBytes packet) {
   Writer(to).put<1>(slot).put<2>(packet.size());
   std::memcpy(to + Segment::kLabelBytes, packet.data(), packet.size());

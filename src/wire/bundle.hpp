@@ -1,6 +1,7 @@
 // A bundle takes session packets for several endpoints of one machine to one of them, the *carrier*, in one send. It is
 // a burst of *segments*, each of which stands alone: the common prefix, with the id of the sender's session with the
-// carrier, and then whole packets. docs/internals/bundles.md draws the layout.
+// carrier, and then whole packets. A *fan-in* bundle takes the packets of several endpoints of one machine to one
+// receiver, and its prefixes number the segments instead. docs/internals/bundles.md draws the layout.
 #pragma once
 
 #include <optional>
@@ -16,9 +17,18 @@ struct Segment {
   static constexpr std::size_t kLabelBytes = 3;
   /// By how much a packet must be smaller than its segment.
   static constexpr std::size_t kOverheadBytes = kPrefixBytes + kLabelBytes;
+  /// In a fan-in bundle a label has no slot. It says whether the packet has waited in a tray, or is the carrier's own.
+  static constexpr std::uint8_t kParked = 0, kCarriers = 1;
+  static constexpr std::byte kFanInFlag{0x10};
+
+  /// Which segment of its bundle one is, from 0, and how many there are.
+  struct Place {
+    std::uint16_t number = 0, count = 0;
+  };
 };
 
 inline bool is_segment(ConstBytes packet) { return packet.size() >= kPrefixBytes && kind_of(packet) == Kind::bundle; }
+inline bool is_fan_in(ConstBytes segment) { return (segment[kPrefixBytes - 1] & Segment::kFanInFlag) != std::byte{}; }
 
 /// Hides the session id and the checksum of each packet in a bundle. Whoever takes the port of a carrier that has
 /// exited is sent packets of sessions that live on. It must not learn their ids, and no other carrier can unmask them.
@@ -37,6 +47,10 @@ class BundleMask {
 
 /// Writes the prefix of a segment. Its checksum is 0, since each packet has its own.
 void write_segment_prefix(std::byte* to, std::uint64_t carrier_id);
+/// Its checksum covers only the rest of the prefix.
+void write_fan_in_prefix(std::byte* to, Segment::Place place);
+/// Returns nothing if the prefix is damaged.
+std::optional<Segment::Place> read_fan_in_prefix(ConstBytes segment);
 /// Writes the packet behind its label, and returns the copy.
 Bytes write_labelled(std::byte* to, std::uint8_t slot, ConstBytes packet);
 

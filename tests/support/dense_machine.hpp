@@ -36,7 +36,8 @@ class DenseMachine final : public VirtualNetwork<Flight> {
                                               .job_key = key(),
                                               .incarnation = mix(number + 1),
                                               .machine_memory = host.machine_state(0),
-                                              .open_inboxes = [&host] { return host.open_inboxes(0); }})) {}
+                                              .open_inboxes = [&host] { return host.open_inboxes(0); },
+                                              .fan_in = {.ungranted_bytes = 32 << 10}})) {}
     ~Member() override { transport.reset(); }
 
     void send_to(std::size_t other, std::uint64_t bytes) {

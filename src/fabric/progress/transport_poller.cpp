@@ -223,8 +223,9 @@ std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watche
   Time deadline = alarms_.next_deadline();
   for_each_in(awake_, [&](PolledTransport& polled) {
     polled.next_poll_ = now;  // Whatever ends the sleep must be seen.
-    deadline = std::min(deadline, polled.transport_.next_deadline());
-    ready = ready && !polled.noted_ && deadline > now && polled.transport_.prepare_to_sleep();
+    ready = ready && !polled.noted_ && std::min(deadline, polled.transport_.next_deadline()) > now &&
+            polled.transport_.prepare_to_sleep();
+    deadline = std::min(deadline, polled.transport_.next_deadline());  // Preparing may have put it off.
   });
   if (!ready) return std::nullopt;
   if (awake_.size() < by_descriptor_.size()) watched.add(epoll_.get());

@@ -28,8 +28,11 @@ class Allowance {
     const Duration wait = std::min(to - std::max(from, counted_until_), kLimit);
     if (wait <= Duration::zero()) return;
     counted_until_ = to;
+    pay(wait, to);
+  }
+  void pay(Duration cost, Time now) {
     const Duration span = kLimit * kTimePerCredit;
-    even_at_ = std::min(std::max(even_at_, to - span) + wait * kTimePerCredit, to + span);
+    even_at_ = std::min(std::max(even_at_, now - span) + cost * kTimePerCredit, now + span);
   }
 
  private:

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "providers/burst_cutter.hpp"
-
 namespace sennit::reliable {
 namespace {
 
@@ -14,53 +12,39 @@ std::size_t full_packet_bytes(const ActiveSession& active) {
 
 }  // namespace
 
-bool Bundler::suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
-  const SendState& out = active.out;
-  const bool is_small = backlog_bytes + (out.stream.end() - out.sent()) <= kMostTurnBytes && !out.spread();
-  const bool is_in_trouble = out.must_probe() || out.loss_detector.has_losses() || out.is_overdue() ||
-                             active.padding.pads() || active.confirmation.pending();
-  // An ACK frame may need all of the smallest packet.
-  const bool has_room = full_packet_bytes(active) >= ProviderLimits::least_packet_bytes;
-  return is_allowed_ && is_small && !is_in_trouble && has_room && allowance_.holds(now) &&
-         !carrier_.is_suspended(now) && paths_.is_plain(*active.address);
+void Bundler::pay_for_repair(const ActiveSession& active, Time now) {
+  if (!active.in.came_in_bundle) return carrier_.charge(allowance_, active.out.stuck_since(), now);
+  // A hub has others to serve meanwhile, so it loses only the packets that the repair takes.
+  constexpr int kSendsInRepair = 4;
+  hub_allowance_.pay(kSendsInRepair * Allowance::kSavedPerSend, now);
 }
 
-void Bundler::take_back(ActiveSession& active, PacketBuilder::Ticket before, bool has_messages) {
-  if (!store_) store_ = make_aligned_bytes(kStoreBytes);
-  const std::uint64_t group = static_cast<std::uint64_t>(paths::machine_of(*active.address)) ^
-                              (std::uint64_t{active.in.peer_inbox.group()} << 16 | active.mtu.packet_bytes());
-  Turn turn{group, packets_.size(), 0, &active, false, has_messages};
-  packet_builder_.take_back(before, kStoreBytes - used_bytes_, [&](const Burst& burst) {
-    turn.ecn |= burst.ecn;
-    std::byte* const start = &store_[used_bytes_];
-    for (const BurstPiece& piece : burst.pieces) {
-      std::copy_n(piece.bytes.data(), piece.bytes.size(), &store_[used_bytes_]);
-      used_bytes_ += piece.bytes.size();
-    }
-    for (ConstBytes rest(start, &store_[used_bytes_]); !rest.empty(); rest = rest.subspan(packets_.back().bytes.size()))
-      packets_.push_back({rest.first(std::min(rest.size(), burst.packet_bytes)), active.in.peer_inbox.slot()});
-  });
-  turn.end = packets_.size();
-  if (turn.end != turn.first) turns_.push_back(turn);
+bool Bundler::is_untroubled(const ActiveSession& active, Time now) const {
+  const SendState& out = active.out;
+  const bool is_in_trouble = out.loss_detector.has_losses() || out.is_overdue() || active.padding.pads();
+  // An ACK frame may need all of the smallest packet.
+  const bool has_room = full_packet_bytes(active) >= ProviderLimits::least_packet_bytes;
+  return is_allowed_ && !is_in_trouble && !out.spread() && has_room &&
+         (active.in.came_in_bundle ? hub_allowance_ : allowance_).holds(now) &&
+         paths_.is_on_default_path(*active.address);
+}
+
+bool Bundler::suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
+  const SendState& out = active.out;
+  return backlog_bytes + (out.stream.end() - out.sent()) <= kMostTurnBytes && !out.must_probe() && !out.is_parked() &&
+         !active.confirmation.pending() &&
+         (active.in.came_in_bundle || (!carrier_.is_suspended(now) && paths_.is_plain(*active.address))) &&
+         is_untroubled(active, now);
+}
+
+std::uint64_t Bundler::group_of(const ActiveSession& active) {
+  return static_cast<std::uint64_t>(paths::machine_of(*active.address)) ^
+         (std::uint64_t{active.in.peer_inbox.group()} << 16 | active.mtu.packet_bytes());
 }
 
 bool Bundler::send_collected() {
   if (!turns_.empty()) plan();
-  for (; next_send_ < sends_.size(); ++next_send_) {
-    const Send& send = sends_[next_send_];
-    while (next_packet_ < send.end) {
-      if (send.carrier_id) {
-        if (!send_segment(send)) return false;
-      } else {
-        if (!packet_builder_.add_copy(send.departure, send.packet_bytes, queue_[next_packet_].bytes)) return false;
-        ++next_packet_;
-      }
-    }
-  }
-  queue_.clear();
-  sends_.clear();
-  used_bytes_ = next_packet_ = next_send_ = 0;
-  return true;
+  return queue_.flush();
 }
 
 void Bundler::plan() {
@@ -91,61 +75,30 @@ const Bundler::Turn* Bundler::choose_carrier(std::span<const Turn> turns) const 
       turns, {}, [&](const Turn& turn) { return static_cast<std::uint8_t>(packets_[turn.first].slot - seat); });
 }
 
+paths::Departure Bundler::departure_to(const ActiveSession& active, bool ecn) const {
+  paths::Departure departure = paths_.plain_departure(*active.address);
+  departure.ecn = ecn;
+  return departure;
+}
+
 void Bundler::plan_bundle(std::span<const Turn> turns, const ActiveSession& carrier) {
-  const std::size_t first = queue_.size();
   // Full packets fill their segments. The others come last, where they can share theirs.
   for (const bool full : {true, false}) {
     for (const Turn& turn : turns) {
       for (const Packet& packet : std::span(packets_).subspan(turn.first, turn.end - turn.first)) {
-        if ((packet.bytes.size() == full_packet_bytes(carrier)) == full) queue_.push_back(packet);
+        if ((packet.bytes.size() == full_packet_bytes(carrier)) == full) queue_.push(packet);
       }
     }
   }
-  // All segments of a burst but the last must be of one size, so they are padded to that of the fullest.
-  std::size_t segment_bytes = 0;
-  for (std::size_t at = first; at < queue_.size();) {
-    const auto [end, bytes] = segment_from(at, queue_.size(), carrier.mtu.packet_bytes());
-    segment_bytes = std::max(segment_bytes, bytes);
-    at = end;
-  }
   for (const Turn& turn : turns) turn.active->out.sent_in_bundle();
-  const paths::Departure departure{.to = *carrier.address, .ecn = std::ranges::any_of(turns, &Turn::ecn)};
-  sends_.push_back({departure, carrier.ids.outgoing, segment_bytes, queue_.size()});
-  allowance_.saved_sends(turns.size() - 1);
-  ++statistics_.bundles_sent;
-  statistics_.packets_bundled += queue_.size() - first;
+  const paths::Departure departure = departure_to(carrier, std::ranges::any_of(turns, &Turn::ecn));
+  queue_.end_bundle(departure, carrier.ids.outgoing, carrier.mtu.packet_bytes());
+  (carrier.in.came_in_bundle ? hub_allowance_ : allowance_).saved_sends(turns.size() - 1);
 }
 
 void Bundler::plan_direct(const Turn& turn) {
-  for (std::size_t index = turn.first; index < turn.end; ++index) queue_.push_back(packets_[index]);
-  sends_.push_back(
-      {{.to = *turn.active->address, .ecn = turn.ecn}, {}, full_packet_bytes(*turn.active), queue_.size()});
-}
-
-std::pair<std::size_t, std::size_t> Bundler::segment_from(std::size_t first, std::size_t end,
-                                                          std::size_t most_bytes) const {
-  std::size_t at = first, bytes = wire::kPrefixBytes;
-  for (; at < end && bytes + wire::Segment::kLabelBytes + queue_[at].bytes.size() <= most_bytes; ++at)
-    bytes += wire::Segment::kLabelBytes + queue_[at].bytes.size();
-  SENNIT_ASSERT(at != first);
-  return {at, bytes};
-}
-
-bool Bundler::send_segment(const Send& send) {
-  if (!packet_builder_.begin_packet(send.departure, send.packet_bytes)) return false;
-  const auto [end, bytes] = segment_from(next_packet_, send.end, send.packet_bytes);
-  const std::size_t padding = end != send.end ? send.packet_bytes - bytes : 0;
-  std::byte* to = packet_builder_.extend(bytes + padding);
-  wire::write_segment_prefix(to, *send.carrier_id);
-  for (to += wire::kPrefixBytes; next_packet_ < end; ++next_packet_) {
-    const Packet& packet = queue_[next_packet_];
-    const Bytes copy = wire::write_labelled(to, packet.slot, packet.bytes);
-    mask_.toggle(copy, *send.carrier_id, packet.slot);
-    to = copy.data() + copy.size();
-  }
-  std::fill_n(to, padding, std::byte{0});
-  packet_builder_.end_packet();
-  return true;
+  for (std::size_t index = turn.first; index < turn.end; ++index) queue_.push(packets_[index]);
+  queue_.end_direct(departure_to(*turn.active, turn.ecn), full_packet_bytes(*turn.active));
 }
 
 }  // namespace sennit::reliable

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "paths/paths.hpp"
+#include "reliable/bundles/bundle_queue.hpp"
 #include "reliable/bundles/carrier.hpp"
 #include "reliable/bundles/exchange.hpp"
 #include "reliable/session/active_session.hpp"
@@ -25,15 +26,15 @@ class Bundler {
       : is_allowed_(options.settings.bundles),
         carrier_(carrier),
         paths_(paths),
-        packet_builder_(packet_builder),
-        statistics_(statistics),
-        mask_(options.job_key) {}
+        queue_(options.job_key, packet_builder, statistics) {}
 
   /// Call before every turn of a session.
   void prepare(ActiveSession& active, Time now) {
-    active.in.own_inbox = carrier_.offer_to(*active.address, now);
+    // It is a hub's time that counts, so its answers may be bundled even while that does not pay for this machine.
+    active.in.own_inbox =
+        active.in.joins_fan_in ? carrier_.name(*active.address, now) : carrier_.offer_to(*active.address, now);
     if (active.out.must_repair_bundle()) [[unlikely]] {
-      carrier_.charge(allowance_, active.out.stuck_since(), now);
+      pay_for_repair(active, now);
     }
   }
   /// Call after each turn for bulk. Where that flows, carriers read bundles behind it, and sends are a small part of
@@ -45,22 +46,28 @@ class Bundler {
   bool suits(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {
     return active.in.peer_inbox && now >= rests_until_ && suits_with_care(active, backlog_bytes, now);
   }
+  /// Whether bundles pay for this endpoint, and nothing about the session or its path bars them.
+  bool is_untroubled(const ActiveSession& active, Time now) const;
   /// Calls `give_turn`, and keeps the packets that it has built until `flush`, which must follow in the same slice.
   template <class GiveTurn>
   void collect(ActiveSession& active, const Backlog& backlog, Time now, GiveTurn give_turn) {
-    const PacketBuilder::Ticket before = packet_builder_.begin_apart();
-    active.mtu.reserve(wire::Segment::kOverheadBytes);
-    give_turn();
-    active.mtu.reserve(0);
-    take_back(active, before, backlog.bytes != 0 && !backlog.only_delivery_acks);
+    Turn turn{group_of(active), packets_.size(), 0, &active, false, backlog.bytes != 0 && !backlog.only_delivery_acks};
+    queue_.keep(queue_.capture(active.mtu, SIZE_MAX, give_turn, [&](ConstBytes packet, bool ecn) {
+      turn.ecn |= ecn;
+      packets_.push_back({packet, active.in.peer_inbox.slot()});
+    }));
+    turn.end = packets_.size();
+    if (turn.end != turn.first) turns_.push_back(turn);
     collected_at_ = now;
   }
   /// How many turns have been collected since the last `flush`.
   std::size_t turns() const { return turns_.size(); }
   /// Whether so much has been collected that the slice should end.
-  bool full() const { return used_bytes_ > kMostBytes || turns_.size() >= kMostTurns; }
+  bool full() const { return queue_.kept_bytes() > kMostBytes || turns_.size() >= kMostTurns; }
   /// Gives what was collected to the packet builder. Returns false if that has no room yet for the rest.
-  bool flush() { return used_bytes_ == 0 || send_collected(); }
+  bool flush() { return queue_.kept_bytes() == 0 || send_collected(); }
+  /// Others may add to it between turns. Only `flush` may empty it.
+  BundleQueue& queue() { return queue_; }
   const Exchange& exchange() const { return exchange_; }
 
  private:
@@ -68,12 +75,9 @@ class Bundler {
   /// Bundles rest after a turn of more bytes than this. Beside shorter ones, sends are still much of the cost.
   static constexpr std::size_t kLongTurnBytes = 48 << 10;
   static constexpr Duration kRestAfterBulk = std::chrono::milliseconds(2);
-  static constexpr std::size_t kStoreBytes = kMostBytes + 4 * kMostTurnBytes;
+  static_assert(BundleQueue::kStoreBytes >= kMostBytes + 4 * kMostTurnBytes);
 
-  struct Packet {
-    ConstBytes bytes;
-    std::uint8_t slot = 0;
-  };
+  using Packet = BundleQueue::Packet;
   /// The `packets_` from `first` to `end`.
   struct Turn {
     std::uint64_t group;  ///< A hash of all that the turns of one bundle have in common.
@@ -81,46 +85,30 @@ class Bundler {
     ActiveSession* active;
     bool ecn, has_messages;
   };
-  /// The `queue_` up to `end`, as one bundle or directly.
-  struct Send {
-    paths::Departure departure;
-    std::optional<std::uint64_t> carrier_id;  ///< Set for a bundle.
-    std::size_t packet_bytes;                 ///< The size of its segments, or else of its packets.
-    std::size_t end;
-  };
 
+  [[gnu::noinline]] void pay_for_repair(const ActiveSession& active, Time now);
   bool suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const;
-  void take_back(ActiveSession& active, PacketBuilder::Ticket before, bool has_messages);
+  static std::uint64_t group_of(const ActiveSession& active);
   [[gnu::noinline]] bool send_collected();
   void plan();
   const Turn* choose_carrier(std::span<const Turn> turns) const;
+  paths::Departure departure_to(const ActiveSession& active, bool ecn) const;
   void plan_bundle(std::span<const Turn> turns, const ActiveSession& carrier);
   void plan_direct(const Turn& turn);
-  /// The end in `queue_`, and the size, of the segment that starts at `first` and may have `most_bytes`.
-  std::pair<std::size_t, std::size_t> segment_from(std::size_t first, std::size_t end, std::size_t most_bytes) const;
-  bool send_segment(const Send& send);
 
   const bool is_allowed_;
   Carrier& carrier_;
   const paths::Paths& paths_;
-  PacketBuilder& packet_builder_;
-  Statistics& statistics_;
-  wire::BundleMask mask_;
+  BundleQueue queue_;
   Allowance allowance_;
+  Allowance hub_allowance_;  ///< For the answers to fan-in bundles.
   Exchange exchange_;
   Time rests_until_{};
 
   // What has been collected.
-  AlignedBytes store_;
-  std::size_t used_bytes_ = 0;
   std::vector<Packet> packets_;
   std::vector<Turn> turns_;
   Time collected_at_{};
-
-  // What has been planned, and how much of each list the packet builder has taken.
-  std::vector<Packet> queue_;
-  std::vector<Send> sends_;
-  std::size_t next_packet_ = 0, next_send_ = 0;
 };
 
 }  // namespace sennit::reliable

@@ -24,10 +24,10 @@ Carrier::~Carrier() {
   if (reader_) inboxes_->release(name_.slot(), owner_);
 }
 
-wire::InboxName Carrier::offer_with_care(const Address& peer, Time now) {
+wire::InboxName Carrier::name_with_care(const Address& peer, Time now) {
   if (peer.ip == sessions_.own_address().ip) return {};
   if (may_open_ && roster_.size() > 1) open(now);
-  return reader_ && !is_suspended(now) ? name_ : wire::InboxName{};
+  return reader_ ? name_ : wire::InboxName{};
 }
 
 void Carrier::charge(Allowance& allowance, Time from, Time to) {
@@ -95,7 +95,7 @@ void Carrier::unpack(const Arrival& arrival) {
   for (Bytes rest = arrival.bytes; !rest.empty();) {
     const Bytes segment = rest.first(std::min(segment_bytes, rest.size()));
     rest = rest.subspan(segment.size());
-    if (!wire::is_segment(segment)) continue;
+    if (!wire::is_segment(segment) || wire::is_fan_in(segment)) continue;
     const std::uint64_t id = wire::id_of(segment);
     if (id != admitted && !sessions_.addressed_by(id)) {
       ++statistics_.dropped_no_session;

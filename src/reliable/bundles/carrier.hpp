@@ -30,10 +30,15 @@ class Carrier {
   Carrier(const Carrier&) = delete;
   Carrier& operator=(const Carrier&) = delete;
 
-  /// The inbox to name to this peer, if any. The first call that finds neighbours opens it.
-  wire::InboxName offer_to(const Address& peer, Time now) {
+  /// Our inbox, if the peer could use it. The first call that finds neighbours opens it.
+  wire::InboxName name(const Address& peer, Time now) {
     if (!may_open_ && !reader_) return {};
-    return offer_with_care(peer, now);
+    return name_with_care(peer, now);
+  }
+  /// The inbox to name to this peer, if any.
+  wire::InboxName offer_to(const Address& peer, Time now) {
+    const wire::InboxName own = name(peer, now);
+    return own && !is_suspended(now) ? own : wire::InboxName{};
   }
   /// Charges the account for a wait. If that leaves it in debt, the whole machine does without bundles meanwhile.
   /// Otherwise its endpoints would try them again at different times, and a job in lock step would pay for each.
@@ -41,6 +46,12 @@ class Carrier {
   bool is_suspended(Time now) const { return inboxes_ != nullptr && now < inboxes_->suspended_until().get(); }
   /// A number that differs from the neighbours', so that they choose other carriers.
   std::uint8_t seat() const { return reader_ ? name_.slot() : static_cast<std::uint8_t>(owner_.port); }
+  /// The most endpoints that the machine has had at once.
+  std::size_t neighbours() const { return roster_.size(); }
+  /// Whether that inbox, and so that tray, is ours.
+  bool holds(std::uint8_t slot) const { return inboxes_ != nullptr && inboxes_->owner_of(slot) == owner_; }
+  /// Only once `name` has returned an inbox.
+  link::Trays& trays() { return inboxes_->trays(); }
 
   /// Hands on the bundles among the first `count` arrivals, which the provider has just given, and adds our own
   /// letters. Returns the new count. The letters' bytes are the caller's until its next call.
@@ -65,7 +76,7 @@ class Carrier {
     std::size_t packet_bytes() const { return packets.front().packet.size(); }
   };
 
-  wire::InboxName offer_with_care(const Address& peer, Time now);
+  wire::InboxName name_with_care(const Address& peer, Time now);
   [[gnu::noinline]] void open(Time now);
   [[gnu::noinline]] std::size_t sort_in_with_care(std::span<Arrival> arrivals, std::size_t count, Time now);
   /// Fills `packets_` from the segments in the arrival.

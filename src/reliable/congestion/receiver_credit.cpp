@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
 constexpr std::uint64_t kSizeWeight = 16;
 constexpr std::uint64_t kLargestQuantum = 256 << 10;
+constexpr std::uint64_t kLargestBundle = 64 << 10;  // About one burst.
 // A sender that is retransmitting holds its share and sends little. Among many small shares that evens out.
 constexpr std::uint64_t kSharesInIncast = 8;
 constexpr std::uint64_t kLeastPacketsInShare = 8;
@@ -47,7 +48,7 @@ std::uint64_t GrantScheduler::quantum() const {
 
 std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   if (credit.stalled || !credit.wants_more() || credit.ceiling <= credit.limit) return 0;
-  if (credit.last_grant == Credit::Grant::header && credit.expected() != 0) return 0;
+  if ((credit.last_grant == Credit::Grant::header || credit.is_bundle) && credit.expected() != 0) return 0;
   // A little more, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
   // One busy sender must not hold the whole window while others could use it.
@@ -68,6 +69,8 @@ bool GrantScheduler::uncount(const Credit& credit) {
 void GrantScheduler::update(Credit& credit) {
   if (!credit.active) ++senders_;
   credit.active = true;
+  if (queue_.empty()) nearest_ = Distance::world;
+  if (incast()) nearest_ = std::min(nearest_, credit.distance);
   if (credit.stalled) cwnd_.on_stall(credit.counted);
   const bool counts = uncount(credit);
   credit.counted = credit.stalled ? 0 : credit.expected();
@@ -75,6 +78,9 @@ void GrantScheduler::update(Credit& credit) {
   if (credit.counted != 0 && credit.last_grant == Credit::Grant::header)
     credit.counted = std::max<std::uint64_t>(credit.counted, packet_);
   if (credit.arrived >= credit.demand) credit.last_grant = Credit::Grant::none;
+  // A window below the size of a bundle must not leave the link idle. So one may arrive, while the grant for the next
+  // is on its way, and that for a third waits behind it in the host's queue.
+  if (credit.is_bundle) credit.counted = std::min<std::uint64_t>(credit.counted, cwnd_.window() / 4);
   const bool resumes = std::exchange(credit.was_stalled, credit.stalled) && !credit.stalled;
   if (resumes && credit.counted > cwnd_.window()) {
     // A sender that trickles stalls again and again. Each time lets one grant through, which postpones the write-off.
@@ -114,14 +120,17 @@ std::uint64_t GrantScheduler::free_window(Time now) {
 std::uint64_t GrantScheduler::size_grant(const Credit& credit, std::uint64_t worth, std::uint64_t most, Time now) {
   const bool paced = pacer_ != nullptr && credit.distance != Distance::local;
   const std::uint64_t allowed =
-      paced ? pacer_->draw(credit.distance, most, credit.limit + most >= credit.demand, now) : most;
+      paced ? pacer_->draw(std::min(nearest_, credit.distance), most, credit.limit + most >= credit.demand, now) : most;
   if (paced && allowed == 0) {
     paced_until_ = pacer_->due();
     return 0;
   }
   // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
   std::uint64_t bytes = worth;
-  if (credit.limit + allowed < credit.demand) {
+  if (credit.is_bundle) {
+    bytes =
+        std::min({credit.demand + 2 * kLeastUsefulGrant, credit.ceiling, credit.limit + kLargestBundle}) - credit.limit;
+  } else if (credit.limit + allowed < credit.demand) {
     bytes = allowed > packet_ ? allowed - allowed % packet_ : allowed;
     // The sender's ACK frame would otherwise trail each of the pacer's small grants as a packet of its own.
     if (allowed < most) bytes -= wire::AckFrame::kFixedBytes;
@@ -136,8 +145,8 @@ Credit* GrantScheduler::grant_next(Time now) {
     Credit& credit = *queue_.front().credit;
     std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
     if (worth == 0) continue;
-    const bool header_first =
-        credit.last_grant == Credit::Grant::none && worth > packet_ && room_at_client(credit) < in_flight_ + worth;
+    const bool header_first = credit.last_grant == Credit::Grant::none && !credit.is_bundle && worth > packet_ &&
+                              room_at_client(credit) < in_flight_ + worth;
     if (header_first) worth = packet_;
     const std::uint64_t free = free_window(now);
     if (free < std::min(worth, quantum())) {

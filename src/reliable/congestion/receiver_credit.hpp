@@ -53,6 +53,9 @@ struct Credit {
   bool stalled = false;
   bool was_stalled = false;        ///< What `stalled` was at the scheduler's last `update`.
   Grant last_grant = Grant::none;  ///< What it was last granted. `none` again once its whole backlog has arrived.
+  /// Whether the backlog is a machine's fan-in bundle. Each part of that would cost several packets, so it is granted
+  /// whole, and later grants wait for as much longer.
+  bool is_bundle = false;
   Distance distance = Distance::site;
   /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
   std::uint32_t own_window = UINT32_MAX;
@@ -130,6 +133,9 @@ class GrantScheduler {
   std::size_t in_flight_ = 0;
   std::uint32_t write_offs_ = 0;  ///< How often all bytes in flight have been written off.
   Time blocked_since_ = kNever;   ///< Since when a sender has been queued while the window was full, else `kNever`.
+  /// The least distance of an incast's senders, until the queue is empty. The others may only seem far, because
+  /// every round trip that they have measured has met its queue.
+  Distance nearest_ = Distance::world;
   bool overloaded_ = false;
   std::size_t senders_ = 0;  ///< How many senders have an active credit, and so share the window.
 };

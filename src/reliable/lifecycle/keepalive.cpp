@@ -46,6 +46,10 @@ Liveness::Asked Keepalive::ask(PeerIndex peer, const Liveness::Standing& standin
   // only the peer can say whether it still holds the session.
   if (is_behind && !standing.half_spent && liveness_.silence(peer, now) < kTimeoutsOfRespite * liveness_.deadline()) {
     asked.again = now + interval;
+  } else if (const ActiveSession* active = sessions_[peer].active;
+             !standing.pressing && active && active->out.leaves_asking_to_carrier(now)) {
+    asked.again = now + interval / 2;
+    needs_link = true;
   } else if (asked.again > now) {
     asked.sent = since_probe < interval / 4;  // The session's own timers are asking.
   } else {

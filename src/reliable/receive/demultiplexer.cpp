@@ -33,7 +33,13 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
     Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
     rest = rest.subspan(packet.size());
     ++statistics_.packets_received;
-    if (wire::is_segment(packet)) continue;  // The carrier has handed its packets on, ours too.
+    if (wire::is_segment(packet)) [[unlikely]] {
+      if (!wire::is_fan_in(packet)) continue;  // The carrier has handed its packets on, ours too.
+      if (input) input->finish();
+      input.reset();
+      take_fan_in(arrival, packet, now);
+      continue;
+    }
     const Address* from = &arrival.from;
     const std::size_t arrived_bytes = packet.size();
     if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
@@ -57,23 +63,10 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
     const ConstBytes hello = in_session ? wire::detach_hello(packet) : ConstBytes{};
     if (!input && in_session) {
       input_id = wire::id_of(packet);
-      auto peer = sessions_.addressed_by(input_id);
-      if (!peer && !hello.empty()) [[unlikely]] {
-        handshake_.take(*from, hello, arrived_bytes, now);
-        peer = sessions_.addressed_by(input_id);
-        if (!peer) {
-          ++statistics_.dropped_no_session;  // The hello has drawn the only answer that is due.
-          continue;
-        }
-      } else if (!hello.empty()) [[unlikely]] {
-        handshake_.read_clock(*peer, hello, now);
-      }
-      if (peer && !active_sessions_.admits(*peer, now)) {
-        ++statistics_.dropped_no_room;
-        continue;
-      }
-      if (peer) input.emplace(packet_input_, *peer, true_arrival(arrival, now), now);
-      if (peer && now - arrived > kFarBehind) [[unlikely]] {
+      const auto peer = admit(*from, packet, hello, arrived_bytes, now);
+      if (!peer) continue;
+      input.emplace(packet_input_, *peer, true_arrival(arrival, now), now);
+      if (now - arrived > kFarBehind) [[unlikely]] {
         tracer_.trace(TraceEvent::read_late, *peer, (now - arrived).count());
       }
     }
@@ -95,6 +88,57 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
     }
   }
   if (input) input->finish();
+}
+
+std::optional<PeerIndex> Demultiplexer::admit(const Address& from, ConstBytes packet, ConstBytes hello,
+                                              std::size_t arrived_bytes, Time now) {
+  auto peer = sessions_.addressed_by(wire::id_of(packet));
+  if (!peer) [[unlikely]] {
+    handshake_.take(from, hello.empty() ? packet : hello, arrived_bytes, now);
+    if (hello.empty()) return std::nullopt;
+    peer = sessions_.addressed_by(wire::id_of(packet));
+    if (!peer) {
+      ++statistics_.dropped_no_session;  // The hello has drawn the only answer that is due.
+      return std::nullopt;
+    }
+  } else if (!hello.empty()) [[unlikely]] {
+    handshake_.read_clock(*peer, hello, now);
+  }
+  if (active_sessions_.admits(*peer, now)) return peer;
+  ++statistics_.dropped_no_room;
+  return std::nullopt;
+}
+
+void Demultiplexer::take_fan_in(const Arrival& arrival, Bytes segment, Time now) {
+  const auto place = wire::read_fan_in_prefix(segment);
+  if (!place) {
+    ++statistics_.dropped_corrupt;
+    return;
+  }
+  const Time arrived = true_arrival(arrival, now);
+  OpenBundles::Bundle* bundle = nullptr;
+  for (Bytes body = segment.subspan(wire::kPrefixBytes); const auto labelled = wire::next_labelled(body);) {
+    Bytes packet = labelled->packet;
+    ++statistics_.packets_fanned_in;
+    if (!wire::belongs_to_session(packet) || labelled->slot > wire::Segment::kCarriers) {
+      ++statistics_.dropped_malformed;
+      continue;
+    }
+    const ConstBytes hello = wire::detach_hello(packet);
+    const auto peer = admit(arrival.from, packet, hello, labelled->packet.size(), now);
+    if (!peer) continue;
+    // The carrier's packet left with the first segment. That it waited for the others shows no queue.
+    const bool is_carriers = labelled->slot == wire::Segment::kCarriers;
+    const Time at = is_carriers ? open_bundles_.began_at(arrival.from, *place).value_or(arrived) : arrived;
+    PacketInput::Run input(packet_input_, *peer, at, now);
+    input.came_in_bundle(labelled->slot);
+    if (arrival.ecn_marked) input.saw_ecn_mark();
+    input.take(packet, packet.size(), {});
+    if (input.took_any() && bundle == nullptr) bundle = &open_bundles_.note_segment(arrival.from, *place, arrived, now);
+    input.finish(input.took_any() ? &bundle->sample : nullptr);
+    if (input.took_any()) open_bundles_.hold(*bundle, active_sessions_.of(*peer, now));
+  }
+  if (bundle != nullptr) open_bundles_.end_segment(*bundle);
 }
 
 }  // namespace sennit::reliable

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "reliable/bundles/open_bundles.hpp"
 #include "reliable/lifecycle/exit_proofs.hpp"
 #include "reliable/lifecycle/handshake.hpp"
 #include "reliable/link_client.hpp"
@@ -18,12 +19,13 @@ inline constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 class Demultiplexer {
  public:
   Demultiplexer(const Sessions& sessions, ActiveSessions& active_sessions, PacketInput& packet_input,
-                Handshake& handshake, ExitProofs& exit_proofs, paths::Paths& paths, NetworkEstimates& network,
-                ReadLag& read_lag, link::MachineLink& link, LinkClient& link_client, Statistics& statistics,
-                Tracer tracer)
+                OpenBundles& open_bundles, Handshake& handshake, ExitProofs& exit_proofs, paths::Paths& paths,
+                NetworkEstimates& network, ReadLag& read_lag, link::MachineLink& link, LinkClient& link_client,
+                Statistics& statistics, Tracer tracer)
       : sessions_(sessions),
         active_sessions_(active_sessions),
         packet_input_(packet_input),
+        open_bundles_(open_bundles),
         handshake_(handshake),
         exit_proofs_(exit_proofs),
         paths_(paths),
@@ -38,9 +40,16 @@ class Demultiplexer {
   void take(const Arrival& arrival, const wire::Opened& opened, Time now);
 
  private:
+  /// Takes the `hello` that came behind a session packet, if any did, and returns the peer whose packet it is. If there
+  /// is none, the packet has been dealt with.
+  std::optional<PeerIndex> admit(const Address& from, ConstBytes packet, ConstBytes hello, std::size_t arrived_bytes,
+                                 Time now);
+  [[gnu::noinline]] void take_fan_in(const Arrival& arrival, Bytes segment, Time now);
+
   const Sessions& sessions_;
   ActiveSessions& active_sessions_;
   PacketInput& packet_input_;
+  OpenBundles& open_bundles_;
   Handshake& handshake_;
   ExitProofs& exit_proofs_;
   paths::Paths& paths_;

@@ -1,6 +1,7 @@
 #include "reliable/receive/packet_input.hpp"
 
 #include "base/prefetch.hpp"
+#include "wire/bundle.hpp"
 
 namespace sennit::reliable {
 
@@ -52,6 +53,7 @@ bool PacketInput::Run::take_intact(ConstBytes packet) {
     refuse_old(parsed.header);
     return false;
   }
+  if (bundle_label_ == wire::Segment::kParked) parsed.ack.ack_delay.reset();  // It leaves out the time in the tray.
   ++sample_.packets;
   active_.session->took_packet = true;
   last_timestamp_ = parsed.header.timestamp;
@@ -220,6 +222,10 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
     if (alone && sample_.new_bytes == 0) rx_.ready_list_.mark_first(active_);
   }
   if (newest) {
+    Credit& credit = active_.in.credit;
+    const bool ends_bundle = bundle_label_ == wire::Segment::kCarriers;
+    if (ends_bundle) credit.limit = active_.in.reassembly.highest();  // The bundle has spent the grant.
+    credit.is_bundle = (credit.is_bundle || ends_bundle) && ack.backlog != 0;
     active_.in.take(ack);
     active_.limit_packets(ack.packet_bytes);
     // The end of what it has sent is missing.
@@ -268,7 +274,22 @@ bool PacketInput::Run::asks_whether_lapsed() const {
          (rx_.client_.backlog(active_.peer).bytes != 0 || rx_.client_.waiting_on(active_.peer));
 }
 
-void PacketInput::Run::finish() {
+void PacketInput::Run::observe_congestion(CongestionSample* bundle) {
+  if (bundle != nullptr) {
+    bundle->new_bytes += sample_.new_bytes;
+    bundle->ecn_marked |= sample_.ecn_marked;
+    if (bundle_label_ != wire::Segment::kCarriers) return;
+    bundle->filled_gap = bundle->missing != 0;  // The repairs will come in other sessions.
+    rx_.congestion_.observe(active_, *bundle, last_timestamp_, arrived_, rx_.grants_, now_);
+    *bundle = {};
+    return;
+  }
+  if (active_.in.spread) sample_.burst_packets = ProviderLimits::most_burst_bytes / active_.session->packet_bytes;
+  sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
+  rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);
+}
+
+void PacketInput::Run::finish(CongestionSample* bundle) {
   reader_.finish();
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.note_packet(now_);
@@ -277,9 +298,8 @@ void PacketInput::Run::finish() {
   active_.confirmation.peer_heard();
   if (active_.in.spread && (sample_.new_bytes != 0 || is_unsorted())) rx_.spread_session = active_.ids.incoming;
 
-  if (active_.in.spread) sample_.burst_packets = ProviderLimits::most_burst_bytes / active_.session->packet_bytes;
-  sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
-  rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_, now_);
+  active_.in.awaits_end_of_bundle = false;
+  observe_congestion(bundle);
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
   // Where lanes make gaps of their own, the end of each burst is.
   const bool is_evidence = !active_.in.striped || saw_ack_frame_;

@@ -86,7 +86,12 @@ class PacketInput::Run {
   std::size_t take(Bytes packets, std::size_t packet_bytes, const wire::Opened& known);
   /// Call if a switch has marked the run's packets with ECN's "congestion experienced".
   void saw_ecn_mark() { sample_.ecn_marked = true; }
-  void finish();
+  /// Whether any packet has been authentic, new and young enough.
+  bool took_any() const { return sample_.packets != 0; }
+  /// Call first if the packet has come in a fan-in bundle, with its label.
+  void came_in_bundle(std::uint8_t label) { bundle_label_ = label; }
+  /// `bundle` is what is known of the fan-in bundle in which the packet came.
+  void finish(CongestionSample* bundle = nullptr);
 
  private:
   wire::Opened open(Bytes packets, std::size_t packet_bytes) const;
@@ -111,6 +116,7 @@ class PacketInput::Run {
   /// Whether the peer's lanes may have overtaken each other, and ours have not put the packets back in order.
   bool is_unsorted() const { return active_.in.spread && rx_.from_lane.copies == nullptr; }
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
+  void observe_congestion(CongestionSample* bundle);
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
 
@@ -124,6 +130,7 @@ class PacketInput::Run {
   CongestionSample sample_;  ///< What the run's valid packets show about congestion, added up until `finish`.
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
+  std::optional<std::uint8_t> bundle_label_;
   bool saw_ack_frame_ = false;
   /// Whether an ACK in this run echoed a new timestamp and proved the peer alive, as the short path requires.
   bool learnt_all_ = false;

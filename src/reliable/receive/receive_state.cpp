@@ -178,7 +178,7 @@ bool ReceiveState::take_grant_back(GrantScheduler& grants) {
 
 bool ReceiveState::idle() const {
   return acks.urgency() == AckUrgency::none && reassembly.ranges().empty() && position.between_records() &&
-         !has_backlog();
+         !has_backlog() && !awaits_end_of_bundle;
 }
 
 }  // namespace sennit::reliable

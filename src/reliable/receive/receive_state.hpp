@@ -43,8 +43,12 @@ class ReceiveState {
   /// The inbox that our ACK frames name, and the one that the peer's newest has named.
   wire::InboxName own_inbox, peer_inbox;
   RepairUndo repair_undo;
+  bool joins_fan_in = false;          ///< Whether our present turn is parked for a fan-in bundle.
+  bool came_in_bundle = false;        ///< Whether any packet has come in one.
+  bool awaits_end_of_bundle = false;  ///< Whether our answer is held until the rest of a fan-in bundle has come.
 
   void saw_timestamp(wire::Timestamp timestamp, Time arrived);
+  Time newest_arrived_at() const { return timestamp_arrived_; }
   /// How much earlier a packet with this timestamp was sent than the newest packet that has arrived.
   Duration age_behind_newest(wire::Timestamp timestamp) const {
     return static_cast<std::int64_t>(*timestamp_ - timestamp) * wire::kTick;

@@ -31,9 +31,13 @@ SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitt
       progressed_at_(now),
       rtt_(network.typical_rtt().as_guess()) {}
 
+std::uint64_t SendState::unused_grant() const {
+  return limit_ >= stream.end() + kLeastUsefulGrant ? limit_ - stream.end() : 0;
+}
+
 std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   if (withheld_) return 0;
-  const std::uint64_t granted = limit_ >= stream.end() + kLeastUsefulGrant ? limit_ - stream.end() : 0;
+  const std::uint64_t granted = unused_grant();
   const bool fits_one_packet = stream.end() - stream.acknowledged() + backlog <= packet_payload;
   return fits_one_packet ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
 }
@@ -78,6 +82,8 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
 
 void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end) {
   SENNIT_ASSERT(stream.acknowledged() <= sent_);
+  backlog += carried_;
+  peer_times_next_ = peer_times_next_ && end && end->has_data && end->lone_packet;
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
@@ -110,6 +116,19 @@ void SendState::arm_pto(wire::AckRequest request, Time gone) {
   restart_timer(gone);
 }
 
+void SendState::park(Time quiet_until) {
+  is_parked_ = true;
+  parked_timestamp_ = timestamp_;
+  quiet_until_ = quiet_until;
+  probe_.stop();
+  sent_in_bundle();
+}
+
+void SendState::unpark(Time gone) {
+  is_parked_ = false;
+  if (!probe_.running()) restart_timer(gone);
+}
+
 Duration SendState::time_to_answer() const {
   // Without recent loss, an unanswered first packet is more likely to be part of an incast than lost at random.
   const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network_->lossy() || (echoed_ == 0 && probe_.level() > 0));
@@ -128,7 +147,9 @@ void SendState::note_lateness(Time arrived) const {
 void SendState::restart_timer(Time now) {
   if (!loss_detector.empty() || request_timestamp_ != 0) {
     const Duration wait = time_to_answer(), explained = 2 * std::min(network_->min_rtt(), wait);
-    probe_.start(now, std::min(wait, explained + kMostExtraWait), network_->ack_allowance(), *jitter_);
+    const Duration for_carriers = std::exchange(peer_times_next_, false) ? kWaitForCarriers : Duration::zero();
+    if (for_carriers != Duration::zero()) parked_timestamp_ = timestamp_;
+    probe_.start(now, std::min(wait, explained + kMostExtraWait) + for_carriers, network_->ack_allowance(), *jitter_);
   } else {
     // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
     // request.
@@ -148,13 +169,15 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   const bool may_have_passed_request = spread() && limit_ < stream.end() + kLeastUsefulGrant;
   const bool answers = ack.echo && *ack.echo > echoed_ && *ack.echo <= timestamp_;
   if (answers) {
+    if (echoed_ < parked_timestamp_) parked_answered_at_ = arrived;
     echoed_ = *ack.echo;
     must_probe_ = false;
     const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_ && !may_have_passed_request;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
-    if (answers_request || loss_detector.awaited_since(echoed_)) note_lateness(arrived);
+    const bool is_timely = echoed_ > parked_timestamp_;
+    if (is_timely && (answers_request || loss_detector.awaited_since(echoed_))) note_lateness(arrived);
     if (answers_request) request_timestamp_ = 0;
-    if (ack.ack_delay) {
+    if (is_timely && ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
       if (stuck_for(now) > kLongStuck) rtt_.forget_if_far_above(sample);
@@ -182,7 +205,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
 
 bool SendState::may_send_whole_turn(std::size_t bytes) const {
   // As in `credit`, one packet needs no grant. The count keeps a stream of tiny records within the general caps.
-  return calm() && !spread() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
+  return calm() && !spread() && carried_ == 0 && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
          stream.record_count() < kFewRecordsInFlight;
 }
 

@@ -81,6 +81,31 @@ class SendState {
   /// Whether the probe timeout has expired since the peer last answered.
   bool is_overdue() const { return probe_.level() != 0; }
 
+  // For fan-in bundles.
+
+  /// How much longer a hub waits for the ACK of its answer to a parked packet: several rounds of a crowded core.
+  static constexpr Duration kWaitForCarriers = std::chrono::milliseconds(100);
+
+  /// Call when the latest turn lies in a tray. Its timer stands still, and the time until its answer measures nothing.
+  /// Before `quiet_until`, a neighbour asks whether the peer is alive.
+  void park(Time quiet_until);
+  /// Call when it has left the tray at `gone`.
+  void unpark(Time gone);
+  bool is_parked() const { return is_parked_; }
+  bool leaves_asking_to_carrier(Time now) const { return now < quiet_until_; }
+  /// Call with whether our next packet is the first to acknowledge a parked one. If it is lost the peer probes, so our
+  /// own timer can allow for all the carriers on its way there and back.
+  void leave_timing_to_peer(bool leaves) { peer_times_next_ = leaves && idle(); }
+  bool peer_times_next() const { return peer_times_next_; }
+  /// When the first answer to our latest parked packet arrived.
+  Time parked_answered_at() const { return parked_answered_at_; }
+  /// Sets the bytes in our neighbours' trays for which we ask a grant, on top of our own backlog.
+  void carry(std::uint32_t bytes) { carried_ = bytes; }
+  std::uint32_t carried() const { return carried_; }
+  std::uint64_t unused_grant() const;
+  /// Call when trays have been sent under the grant.
+  void spend_grant() { limit_ = told_demand_ = std::min(limit_, stream.end()); }
+
   // For the short path.
 
   /// Whether the short path may send up to `bytes` of new data: nothing is lost or awaited, and the grant allows it.
@@ -137,6 +162,12 @@ class SendState {
   wire::Offset told_spread_ = 0;
   /// The offset up to which the stream had been sent when a turn last left in a bundle.
   wire::Offset bundled_end_ = 0;
+  wire::Timestamp parked_timestamp_ = 0;  ///< That of the latest turn that has waited in a tray, or whose ACK may.
+  Time parked_answered_at_ = kNever;
+  Time quiet_until_{};
+  std::uint32_t carried_ = 0;
+  bool is_parked_ = false;
+  bool peer_times_next_ = false;
   std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;  ///< The timestamp of our latest transmission. Each new one is higher.
   /// The timestamp at which we sent a request for a grant, or a confirmation, that is still unanswered. Otherwise 0.

@@ -104,7 +104,9 @@ bool Transmitter::Turn::run(std::size_t most_packets, bool may_hand_over) {
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   choose_path(out_.suspects_silence());
   const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
-  if (tx_.proof_of_life_.long_silent(active_.peer, now_)) [[unlikely]] {
+  // Padding would take a hub's packet out of its bundle. If anything still waits after the answer, keepalives ask.
+  if (tx_.proof_of_life_.long_silent(active_.peer, now_) && !active_.in.joins_fan_in && !out_.peer_times_next())
+      [[unlikely]] {
     tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests(), now_);
   }
   send_retransmissions();

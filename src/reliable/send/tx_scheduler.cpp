@@ -43,6 +43,7 @@ bool TxScheduler::idle() const {
 }
 
 bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
+  fan_in_.attend(now);
   const Coalescing::Plan plan = make_plan(now, moment, arrivals_flowing);
   return plan != Coalescing::Plan::hold_everything && !idle() && serve(now, moment, plan);
 }
@@ -102,7 +103,7 @@ void TxScheduler::serve_ready_list(Time now) {
 
 Time TxScheduler::next_deadline() const {
   const bool has_work = !ready_list_.empty() || !packet_builder_.empty() || !lanes_.idle();
-  return has_work && !jammed_ ? Time{} : std::min(retry_at_, grants_.next_deadline());
+  return has_work && !jammed_ ? Time{} : std::min({retry_at_, grants_.next_deadline(), fan_in_.next_deadline()});
 }
 
 bool TxScheduler::flush() {
@@ -124,7 +125,7 @@ void TxScheduler::issue_grants(Time now) {
 }
 
 void TxScheduler::serve_quick(ActiveSession& active, Time now) {
-  if (!active.session->usable()) return;
+  if (!active.session->usable() || active.in.awaits_end_of_bundle) return;
   Backlog backlog = record_handler_.backlog(active.peer);
   if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
     active.in.acks.schedule(AckUrgency::delayed, now);
@@ -140,6 +141,8 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   } else if ((ready_list_.has_quick() || bundler_.turns() != 0) && bundler_.suits(active, backlog.bytes, now)) {
     bundler_.collect(active, backlog, now,
                      [&] { give_quick_turn(active, backlog, Bundler::kMostTurnBytes / payload + 2, now); });
+  } else if (fan_in_.wants(active, backlog, now)) {
+    fan_in_.park(active, now, [&] { give_quick_turn(active, backlog, 2, now); });
   } else if (backlog.bytes <= kQuickPackets * payload) {
     give_quick_turn(active, backlog, kQuickPackets + 1, now);
   } else if (ready_list_.is_next(active) || !urgent) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "reliable/bundles/bundler.hpp"
+#include "reliable/bundles/fan_in.hpp"
 #include "reliable/send/transmitter.hpp"
 #include "reliable/short_path.hpp"
 
@@ -11,14 +11,16 @@ namespace sennit::reliable {
 class TxScheduler {
  public:
   TxScheduler(TransportClient& client, ReadyList& ready_list, ActiveSessions& active_sessions, Transmitter& transmitter,
-              ShortPath& short_path, Bundler& bundler, GrantScheduler& grants, PacketBuilder& packet_builder,
-              SentRecords& records, const NetworkEstimates& network, Statistics& statistics, Tracer tracer)
+              ShortPath& short_path, Bundler& bundler, FanIn& fan_in, GrantScheduler& grants,
+              PacketBuilder& packet_builder, SentRecords& records, const NetworkEstimates& network,
+              Statistics& statistics, Tracer tracer)
       : client_(client),
         ready_list_(ready_list),
         active_sessions_(active_sessions),
         transmitter_(transmitter),
         short_path_(short_path),
         bundler_(bundler),
+        fan_in_(fan_in),
         grants_(grants),
         packet_builder_(packet_builder),
         device_buffers_(records.device_buffers()),
@@ -63,6 +65,7 @@ class TxScheduler {
   Transmitter& transmitter_;
   ShortPath& short_path_;
   Bundler& bundler_;
+  FanIn& fan_in_;
   GrantScheduler& grants_;
   PacketBuilder& packet_builder_;
   DeviceBuffers& device_buffers_;

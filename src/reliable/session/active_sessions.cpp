@@ -16,6 +16,13 @@ constexpr Duration kLingerAmongMany = milliseconds(2);
 // They wrap after 497 days.
 using Ticks = std::chrono::duration<std::uint32_t, std::centi>;
 
+/// So that the sessions of a gather are looked at in a few wake-ups.
+Time rounded_up(Time time) { return time + (kLingerAmongMany - time.time_since_epoch() % kLingerAmongMany); }
+
+Time own_deadline(const ActiveSession& active) {
+  return std::min({active.out.next_deadline(), active.in.next_deadline(), active.handshake_timer.deadline()});
+}
+
 std::uint32_t ticks_of(Time time) { return std::chrono::duration_cast<Ticks>(time.time_since_epoch()).count(); }
 
 }  // namespace
@@ -100,8 +107,9 @@ Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
   const Duration linger = kLinger + kLagsInStep * network_.ack_allowance();
   // A session cannot become dormant while it keeps an object that has heard the peer.
   const Time dormant = active.heard_at_.value_or(active.last_packet_at_) + dormant_after();
+  const Time rounded = rounded_up(active.last_packet_at_ + (many() ? kLingerAmongMany : linger));
   return std::max(std::min(active.mtu.shrunk_until(), dormant),
-                  active.last_packet_at_ + std::min(many() ? kLingerAmongMany : linger, dormant_after()));
+                  std::min(rounded, active.last_packet_at_ + dormant_after()));
 }
 
 bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
@@ -129,12 +137,26 @@ void ActiveSessions::arm(ActiveSession& active, Time now) {
   SENNIT_ASSERT(active.session != nullptr);
   const Time reclaim = reclaim_at(active);
   // An entry that an earlier one overtakes stays in the heap until its time, so a busy session's are never far ahead.
-  const Time latest = now + std::clamp(now - active.last_packet_at_, kLinger, 20 * kLinger);
-  const Time due = std::min({active.out.next_deadline(), active.in.next_deadline(), active.handshake_timer.deadline(),
-                             reclaim > now ? reclaim : kNever, latest});
+  const Time latest = rounded_up(now + std::clamp(now - active.last_packet_at_, kLinger, 20 * kLinger));
+  const Time due = std::min({own_deadline(active), reclaim > now ? reclaim : kNever, latest});
   if (due >= active.timer_at_) return;
   timers_.schedule(due, active.peer);
   active.timer_at_ = due;
+}
+
+void ActiveSessions::skip_needless_timers() {
+  while (const auto peer = timers_.next()) {
+    const Time at = timers_.next_deadline();
+    ActiveSession* active = sessions_[*peer].active;
+    const bool counts = active != nullptr && active->timer_at_ <= at;
+    if (counts && (own_deadline(*active) <= at ||
+                   (idle(*active) ? reclaim_at(*active) : active->last_packet_at_ + kLinger) <= at))
+      return;
+    timers_.pop_due(at);
+    if (!counts) continue;
+    active->timer_at_ = kNever;
+    arm(*active, at);
+  }
 }
 
 ActiveSession* ActiveSessions::next_due(Time now) {

@@ -76,6 +76,9 @@ class ActiveSessions {
     if (std::min(active.out.next_deadline(), active.in.next_deadline()) < active.timer_at_) arm(active, now);
   }
   ActiveSession* next_due(Time now);
+  /// Call before sleeping. A wake-up costs more than a packet, so it drops the next timers while they have nothing to
+  /// do.
+  void skip_needless_timers();
   Time next_deadline() const { return timers_.next_deadline(); }
 
   /// Calls `visit(active)` for each active session that is lent.

@@ -5,6 +5,12 @@ namespace sennit::sim {
 void add_lanes(Plan& plan, std::uint64_t seed, Random& random) {
   using namespace std::chrono_literals;
   plan.mix.largest_bytes = pick<std::size_t>(random, {64 << 10, 600 << 10, 600 << 10});
+  if (seed >= kFirstTurnSeed) {
+    // A turn is handed over only while several peers wait for theirs, so each process sends to many at once.
+    plan.mix.largest_bytes = 128 << 10;
+    plan.mix.most_at_once = 48;
+    plan.mix.fence = 0;
+  }
   const bool encrypt = random.chance(0.3);
   for (ProcessOptions& process : plan.processes) {
     process.library.settings.encrypt = encrypt;

@@ -179,7 +179,7 @@ Plan Plan::draw(std::uint64_t seed, Mode mode) {
   }
   if (has_hubs(seed)) reshape_for_hubs(plan.topology, random);
   if (has_broken_relays(seed)) reshape_for_relays(plan.topology, random);
-  if (has_bundles(seed)) reshape_for_bundles(plan.topology, random);
+  if (has_bundles(seed)) reshape_for_bundles(seed, plan.topology, random);
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);
   plan.mix = draw_mix(random);

@@ -44,6 +44,7 @@ struct Mix {
   double remote_access = 0;  ///< Otherwise a message.
   double receive_soon = 0;   ///< That a receive for a message is posted at about the same time.
   double wildcard = 0, untagged = 0, inject = 0, peek = 0, cancel = 0, fence = 0, too_small = 0, refused = 0;
+  double to_hub = 0;  ///< That the peer is process 0, whatever else would be drawn.
   std::size_t largest_bytes = 0;
   std::uint32_t tags = 1;
   std::uint32_t most_at_once = 1;

@@ -144,6 +144,7 @@ bool Workload::post_on_region(Actor& actor, Operation kind, Access& access, Remo
 Node Workload::draw_peer(const Actor& actor) {
   const Node nodes = world_.topology().nodes();
   const Node self = actor.node();
+  if (mix_.to_hub != 0 && self != 0 && random_.chance(mix_.to_hub)) return 0;
   return random_.chance(0.03) ? self : static_cast<Node>((self + 1 + random_.below(nodes - 1)) % nodes);
 }
 

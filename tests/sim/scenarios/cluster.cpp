@@ -22,7 +22,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   Settings& settings = options.library.settings = scenario.settings;
   options.socket.limits.receive_bytes = scenario.socket_bytes;
   options.socket.stamps = scenario.stamps;
-  options.shares_liveness = true;
+  options.shares_liveness = options.has_inbox = true;
   options.library.phantom_peers = scenario.phantom_peers;
   options.core_wait = scenario.core_wait;
   options.send_time = scenario.send_time;

@@ -33,6 +33,7 @@ class Incast {
     for (std::uint32_t i = 0; i < options_.warm_up; ++i) pass_round_ring();
     cluster_.take_traffic();
     const std::uint64_t packets_before = cluster_.total(&Statistics::packets_sent, first_sender_);
+    cluster_.world_of(0).network.take_loads();
     first_receiver_before_ = cluster_[0].process().statistics();
     exchange(options_.message_bytes, {});
     return report(cluster_.total(&Statistics::packets_sent, first_sender_) - packets_before);
@@ -118,7 +119,15 @@ class Incast {
     };
     figures.add("packets_at_receiver_per_sender", per_sender(&Statistics::packets_received));
     figures.add("packets_from_receiver_per_sender", per_sender(&Statistics::packets_sent));
+    if (cluster_.topology().shards == 1) {
+      figures.add("packets_on_its_link_per_sender",
+                  1.0 * cluster_.world_of(0).network.take_loads()[0] * receiver_hosts_ / options_.senders);
+    }
     for (const auto& [name, counter] : {std::pair("hellos_repeated", &Statistics::hellos_repeated),
+                                        {"turns_parked", &Statistics::turns_parked},
+                                        {"carriers_missed", &Statistics::carriers_missed},
+                                        {"bundles_sent", &Statistics::bundles_sent},
+                                        {"grants", &Statistics::grants},
                                         {"probes", &Statistics::probes},
                                         {"keepalives", &Statistics::keepalives},
                                         {"grants_repeated", &Statistics::grants_repeated},

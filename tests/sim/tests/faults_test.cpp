@@ -41,6 +41,12 @@ TEST(Faults, CarriersThatArePausedOrKilledFailNothingOfTheirNeighbours) {
   EXPECT_GT(library.packets_handed_on, library.packets_sent_on);
 }
 
+TEST(Faults, NorDoThoseThatCarryTheirNeighboursPacketsToAHub) {
+  const Statistics library = expect_clean({.first_seed = kFirstSeedWithFanIn, .runs = 200}).marks.library;
+  EXPECT_GT(library.packets_fanned_in, 1000U);
+  EXPECT_GT(library.carriers_missed, 0U);
+}
+
 TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
   expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});
 }

@@ -31,6 +31,7 @@ const Twin kTwins[] = {
     {"accumulates", run_faults, kFirstSeedWithAccumulates, 150},
     {"lanes", run_faults, kFirstLaneSeed, 400},
     {"bundles", run_faults, kFirstSeedWithBundles, 150},
+    {"fan_in", run_faults, kFirstSeedWithFanIn, 60},
     {"broken_relays", run_faults, kFirstSeedWithBrokenRelays, 150},
     {"suspensions", run_suspension, 1, 300},
     {"survival", run_survival, 1, 150},

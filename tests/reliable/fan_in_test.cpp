@@ -1,0 +1,147 @@
+#include <gtest/gtest.h>
+
+#include "support/dense_machine.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+using namespace std::chrono_literals;
+using test::DenseMachine;
+using test::Flight;
+
+constexpr std::size_t kSenders = 40, kDirect = 1, kCarrier = 2;
+
+bool is_fan_in(const Flight& flight) { return wire::is_segment(flight.bytes) && wire::is_fan_in(flight.bytes); }
+
+/// Member 0 is the hub. The others get their turns in order, so the first sends directly and the second carries.
+class FanInTest : public ::testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network.scatter(100) && network.settle() && network.scatter(100));
+    network.run(1s);
+  }
+
+  void post(std::uint64_t bytes) {
+    for (std::size_t sender = 1; sender <= kSenders; ++sender) network[sender].send_to(0, bytes);
+    posted += kSenders * bytes;
+  }
+  bool all_arrive(Duration most) {
+    return network.run(most, [&] { return network[0].received == posted; }) && network[0].wrong == 0;
+  }
+
+  DenseMachine network{kSenders, {.encrypt = GetParam()}};
+  std::uint64_t posted = 0;
+};
+
+TEST_P(FanInTest, AMachinesMessagesAndTheirAcknowledgementsTakeAFewPacketsAtTheHub) {
+  const Statistics before = network[0].statistics;
+  post(100);
+  EXPECT_TRUE(all_arrive(8 * DenseMachine::kDelay));
+  network.settle();
+  const Statistics& after = network[0].statistics;
+  EXPECT_GE(after.packets_fanned_in, kSenders - 2);
+  EXPECT_LT(after.packets_received + after.packets_sent - before.packets_received - before.packets_sent, kSenders);
+  EXPECT_EQ(network.total(&Statistics::retransmissions) + network.total(&Statistics::carriers_missed), 0U);
+}
+
+TEST_P(FanInTest, EverySizeUpToAPacketAndBeyondArrivesOnce) {
+  for (std::size_t bytes = 1; bytes < 1600; bytes += bytes < 1300 ? 199 : 7) {
+    post(bytes);
+    ASSERT_TRUE(all_arrive(10ms)) << bytes;
+    network.settle();
+  }
+  EXPECT_EQ(network.total(&Statistics::retransmissions), 0U);
+}
+
+TEST_P(FanInTest, ALoneMessageGoesDirectlyAndSoDoesASecond) {
+  for (const std::size_t sender : {kDirect, kCarrier}) network[sender].send_to(0, 100);
+  posted = 200;
+  EXPECT_TRUE(all_arrive(DenseMachine::kDelay + 1us));
+  network.settle();
+  EXPECT_EQ(network.total(&Statistics::turns_parked) + network[0].statistics.packets_fanned_in, 0U);
+}
+
+TEST_P(FanInTest, ASecondMessageJoinsTheFirstInItsTray) {
+  post(100);
+  network.run(1us);
+  post(100);
+  EXPECT_TRUE(all_arrive(8 * DenseMachine::kDelay));
+  EXPECT_GE(network[0].statistics.packets_fanned_in, 2 * (kSenders - 2));
+  EXPECT_EQ(network[0].statistics.packets_reordered, 0U);
+}
+
+TEST_P(FanInTest, BulkTakesItsSendersTrayAlong) {
+  post(100);
+  network.run(1us);
+  network[kSenders].send_to(0, 100'000);
+  posted += 100'000;
+  EXPECT_TRUE(all_arrive(1ms));
+  EXPECT_EQ(network.total(&Statistics::retransmissions) + network[0].statistics.packets_reordered, 0U);
+}
+
+TEST_P(FanInTest, AnotherSendsTheTraysOfACarrierThatIsPaused) {
+  post(100);
+  network.run(1us);
+  network[kCarrier].away_until = network.now + 1s;
+  EXPECT_TRUE(all_arrive(20ms));
+  EXPECT_GE(network[0].statistics.packets_fanned_in, kSenders - 2);
+  EXPECT_EQ(network.total(&Statistics::carriers_missed), 1U);
+}
+
+TEST_P(FanInTest, ACarrierThatClosesSendsThemFirst) {
+  post(100);
+  network.run(1us);
+  network[kCarrier].transport->begin_close();
+  EXPECT_TRUE(all_arrive(2 * DenseMachine::kDelay));
+}
+
+TEST_P(FanInTest, WhatNoBundleGetsThroughIsRepeatedDirectly) {
+  network.passes = [](Flight& flight) { return !is_fan_in(flight); };
+  post(500);
+  EXPECT_TRUE(all_arrive(200ms));
+  EXPECT_EQ(network[0].statistics.packets_fanned_in, 0U);
+}
+
+TEST_P(FanInTest, AMachineAsksOnceForAGrantIfAllTogetherWouldSendMuch) {
+  const std::uint64_t grants = network[0].statistics.grants;
+  post(1200);
+  EXPECT_TRUE(all_arrive(8 * DenseMachine::kDelay));
+  EXPECT_EQ(network[0].statistics.grants - grants, 1U);
+}
+
+TEST_P(FanInTest, TheAnswersDoNotWaitForEverForASegmentThatIsLost) {
+  bool answered = false;
+  network.passes = [&](Flight& flight) {
+    answered |= flight.from == 0 && wire::is_segment(flight.bytes);
+    if (!is_fan_in(flight)) return true;
+    const wire::Segment::Place place = wire::read_fan_in_prefix(flight.bytes).value();
+    return place.count == 1 || place.number + 1 != place.count;
+  };
+  post(500);
+  EXPECT_TRUE(network.run(2 * wire::kMaxAckDelay, [&] { return answered; }));
+  EXPECT_TRUE(all_arrive(200ms));
+}
+
+TEST_P(FanInTest, SegmentsThatAreDamagedOrRepeatedHarmNothing) {
+  std::size_t place = 0;
+  network.passes = [&](Flight& flight) {
+    if (!is_fan_in(flight)) return true;
+    Flight damaged = flight;
+    damaged.bytes[place++ % std::min<std::size_t>(flight.bytes.size(), 64)] ^= std::byte{0x11};
+    network.inject(damaged);
+    network.inject(flight);
+    return true;
+  };
+  for (int round = 0; round < 8; ++round) {
+    post(300);
+    ASSERT_TRUE(all_arrive(200ms));
+    network.settle();
+  }
+  EXPECT_GT(place, 64U);
+  EXPECT_EQ(network.total(&Statistics::sessions_failed), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(PlainAndEncrypted, FanInTest, ::testing::Bool());
+
+}  // namespace
+}  // namespace sennit::reliable
