@@ -37,6 +37,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [hidden-state.md](hidden-state.md): what hooks keep, and random numbers on the way back to a commit.
 - [checkpoints-on-disk.md](checkpoints-on-disk.md): a commit that outlives a power cut, with no lock and no option for a shared folder.
 - [clean-network.md](clean-network.md): where a step's time goes on a network without loss, beside TCP's, and some twenty changes that did not shorten it.
+- [critical-path.md](critical-path.md): a step's time beside TCP's and beside the roofline, why dense machines gain little, and what did not help.
 - [one-path.md](one-path.md): why a first call of `train`, a survivor and a replacement all do the same.
 - [methods-of-train.md](methods-of-train.md): what a failure does to a `forward` or a `step` that `train` has set.
 - [before-the-loop.md](before-the-loop.md): which state a later call of `train` finds until its loop begins.
