@@ -54,28 +54,6 @@ TEST(SpinPolicy, OnASharedCoreItHardlySpinsUntilTheOtherThreadsLeave) {
   EXPECT_EQ(waiter.wait(1ms, false), 1ms);
 }
 
-TEST(SpinPolicy, OffersThatComeStraightBackDoNotHideACrowd) {
-  SpinPolicy policy;
-  Time now{1s};
-  policy.wait_began(now);
-  policy.offered_core(now, now + 20us);
-  int offers = 0;
-  for (now += 20us; policy.next_step(now) == SpinPolicy::Step::offer_core && offers < 1'000; ++offers) {
-    const Time offered = now;
-    policy.offered_core(offered, now += offers % 4 == 3 ? 20us : 0us);
-  }
-  EXPECT_EQ(policy.next_step(now), SpinPolicy::Step::sleep);
-  EXPECT_LE(offers, 64);
-}
-
-TEST(SpinPolicy, ABriefVisitorDoesNotSendARankToSleep) {
-  Waiter waiter;
-  waiter.policy.offered_core(waiter.now - 20us, waiter.now);
-  EXPECT_EQ(waiter.wait(2ms, false), 2ms);
-  waiter.policy.wait_began(waiter.now);
-  EXPECT_EQ(waiter.policy.next_step(waiter.now), SpinPolicy::Step::spin);
-}
-
 TEST(SpinPolicy, OnlyACallerThatPollsInATightLoopYieldsItsCore) {
   for (const Duration between_polls : {Duration(200ns), Duration(3us)}) {
     SpinPolicy policy;

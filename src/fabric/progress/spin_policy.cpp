@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kOfferTaken = 4us;
 constexpr int kMostFruitlessOffers = 16;
-constexpr int kOffersThatShowAFreeCore = 16;
 constexpr int kPauses = 32;
 
 }  // namespace
@@ -23,19 +22,15 @@ SpinPolicy::Step SpinPolicy::next_step(Time now) const {
 }
 
 SpinPolicy::Step SpinPolicy::waking_step(Time now) const {
-  if (offers_in_doubt_ != 0 || now >= next_offer_) return Step::offer_core;
+  if (shared_ || now >= next_offer_) return Step::offer_core;
   return now - quiet_since_ < kRelaxAfter ? Step::spin : Step::relax;
 }
 
 void SpinPolicy::offered_core(Time from, Time now) {
   next_offer_ = now + kOfferInterval;
   next_look_for_naps_ = now + kNapInterval;
-  if (now - from >= kOfferTaken) {
-    offers_in_doubt_ = kOffersThatShowAFreeCore;
-    fruitless_offers_ = std::min(fruitless_offers_ + 1, kMostFruitlessOffers);
-  } else if (offers_in_doubt_ == 0 || --offers_in_doubt_ == 0) {
-    fruitless_offers_ = 0;
-  }
+  shared_ = now - from >= kOfferTaken;
+  fruitless_offers_ = shared_ ? std::min(fruitless_offers_ + 1, kMostFruitlessOffers) : 0;
 }
 
 bool SpinPolicy::thread_has_slept() {

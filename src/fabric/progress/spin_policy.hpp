@@ -4,7 +4,6 @@
 // a lock-step job. Waits that run long anyway shrink that allowance, so that an idle process costs nothing. A spinner
 // offers its core now and then. If anybody takes it, it offers it at every turn: passing a core round is cheaper than
 // waking each other, and leaves the kernel free to move one of them. It sleeps once that has long brought nothing.
-// The kernel often hands a core straight back although others want it, so one such answer does not end the offers.
 // See journal/waiting.md.
 //
 // On a crowded core an offer lasts until all others have had their turn, which can take seconds, while a sleeper gets
@@ -100,8 +99,7 @@ class SpinPolicy {
   Time next_look_for_naps_{};
   /// How often another thread has taken the core that we yielded, since something last arrived.
   int fruitless_offers_ = 0;
-  /// How many more offers must come straight back before the core counts as ours alone.
-  int offers_in_doubt_ = 0;
+  bool shared_ = false;  ///< Whether another thread took the core the last time that we yielded it.
 };
 
 }  // namespace sennit::fabric
