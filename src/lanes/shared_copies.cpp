@@ -8,8 +8,6 @@
 namespace sennit::lanes {
 namespace {
 
-constexpr std::size_t kLeastPartBytes = 64 << 10;
-
 void make(const Copy& copy) {
   const Bytes to{copy.to, copy.count * copy.piece_bytes};
   for (std::size_t piece = 0; piece < copy.count; ++piece) {
@@ -20,22 +18,12 @@ void make(const Copy& copy) {
 
 }  // namespace
 
-void SharedCopies::start(const Job& job, std::size_t lane) {
+void SharedCopies::start(const Copy& copy, std::size_t lane) {
   if (started_ == copies_.size()) finish();
   const std::uint64_t bit = std::uint64_t{1} << started_;
-  copies_[started_++] = job;
+  copies_[started_++] = copy;
   unfinished_.bits |= bit;
   waiting_[lane].bits |= bit;
-}
-
-void SharedCopies::share(std::size_t size, const CopyPart& copy_part, Time now) {
-  const std::size_t parts = std::min((size + kLeastPartBytes / 2) / kLeastPartBytes, 4 * crew_.size());
-  if (parts < 2) return copy_part(0, size);
-  const auto start_of = [&](std::size_t part) { return part == parts ? size : size / parts / kApart * kApart * part; };
-  for (std::size_t part = 0; part < parts; ++part)
-    start({.copy_part = &copy_part, .offset = start_of(part), .size = start_of(part + 1) - start_of(part)}, 0);
-  crew_.call(*this, parts - 1, now);
-  join();
 }
 
 bool SharedCopies::make_one(Mask& waiting) {
@@ -43,8 +31,7 @@ bool SharedCopies::make_one(Mask& waiting) {
     const int index = std::countr_zero(bits);
     const std::uint64_t bit = std::uint64_t{1} << index;
     if ((waiting.bits.fetch_and(~bit) & bit) == 0) continue;
-    const Job& job = copies_[index];
-    job.copy_part != nullptr ? (*job.copy_part)(job.offset, job.size) : make(job.copy);
+    make(copies_[index]);
     unfinished_.bits &= ~bit;
     return true;
   }

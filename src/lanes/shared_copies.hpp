@@ -10,8 +10,6 @@
 
 namespace sennit::lanes {
 
-using CopyPart = std::function<void(std::size_t offset, std::size_t size)>;
-
 /// Gathers `count` pieces of `piece_bytes`, which lie `stride` bytes apart, into one.
 struct Copy {
   std::byte* to = nullptr;
@@ -27,13 +25,11 @@ class SharedCopies final : public Work {
   ~SharedCopies() override { crew_.dismiss(*this); }
 
   /// Leaves the copy to the worker of `lane`, whose cache has the source, or with 0 to any worker.
-  void start(const Copy& copy, std::size_t lane) { start(Job{copy}, lane); }
+  void start(const Copy& copy, std::size_t lane);
   /// Makes the copies that no worker has begun, and waits for the others.
   void join() {
     if (started_ != 0) finish();
   }
-  /// Cuts a copy of `size` bytes into parts, has `copy_part` make them, and returns when all are made.
-  void share(std::size_t size, const CopyPart& copy_part, Time now);
 
   bool step(std::size_t lane, Time now) override;
 
@@ -42,21 +38,13 @@ class SharedCopies final : public Work {
     std::atomic<std::uint64_t> bits = 0;  ///< One for each entry of `copies_`.
   };
 
-  /// Either a gather, or a part of a shared copy.
-  struct Job {
-    Copy copy{};
-    const CopyPart* copy_part = nullptr;
-    std::size_t offset = 0, size = 0;
-  };
-
-  void start(const Job& job, std::size_t lane);
   void finish();
   /// Claims one of the copies in `waiting` and makes it. Returns false if there is none.
   bool make_one(Mask& waiting);
 
   Crew& crew_;
   std::size_t started_ = 0;  ///< How many entries of `copies_` have been used since the last `join`.
-  alignas(kApart) std::array<Job, 64> copies_;
+  alignas(kApart) std::array<Copy, 64> copies_;
   std::array<Mask, kMostLanes> waiting_;  ///< For each lane, the copies that are left to it and not yet claimed.
   Mask unfinished_;
 };

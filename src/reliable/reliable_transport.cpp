@@ -309,7 +309,7 @@ class ReliableTransport final : public Transport {
   lanes::SharedCopies copies_{crew_};
   LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, statistics_};
   PacketBuilder packet_builder_{provider_, statistics_, &lane_output_};
-  SentRecords records_{provider_, packet_builder_, client_, lane_output_, copies_};
+  SentRecords records_{provider_, packet_builder_, client_, lane_output_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
   Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),
                      [this](PeerIndex peer, Time now) { return word_of(peer, now); }};

@@ -102,7 +102,10 @@ TEST_F(Workers, EveryCopyIsMadeByTheJoin) {
   for (std::size_t round = 0; round < 20; ++round) {
     const test::Buffer from = test::pattern(150'001 * round + 1, round);
     test::Buffer to(from.size());
-    copies.share(to.size(), [&](std::size_t at, std::size_t size) { std::copy_n(&from[at], size, &to[at]); }, now());
+    crew_.call(copies, 1, now());
+    for (std::size_t at = 0, part = 0; at < to.size(); at += 30'000, ++part)
+      copies.start({&to[at], &from[at], std::min<std::size_t>(30'000, to.size() - at)}, part % 2);
+    copies.join();
     ASSERT_TRUE(to == from);
   }
 }

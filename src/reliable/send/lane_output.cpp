@@ -28,7 +28,6 @@ std::size_t first_from(std::uint64_t bits, int start) {
 }  // namespace
 
 bool LaneBurst::gather(SendStream& stream) {
-  ahead = stream.record_at(header.offset).next_to_copy(header.offset);
   std::size_t done = 0;
   for (ConstBytes& piece : pieces) {
     piece = stream.piece_at(header.offset + done).bytes;
@@ -69,6 +68,7 @@ std::size_t LaneOutput::prepare(const LaneBurst& burst, SentRecord* record, bool
   busy_ |= bit_of(index);
   turns_ &= ~bit_of(index);
   last_turns_ &= turns_;
+  if (!burst.uncopied.empty()) copying_ |= bit_of(index);
   if (record != nullptr) record->on_lanes = true;
   ring_->notes[index] = {record, burst.route.to, time_};
   Job& job = ring_->jobs[index];
@@ -79,6 +79,25 @@ std::size_t LaneOutput::prepare(const LaneBurst& burst, SentRecord* record, bool
   job.state.store(State::waiting, std::memory_order_relaxed);
   idle_ = false;
   return index;
+}
+
+// The workers still have their last bursts to send when this returns, so they do not wait for the next record.
+void LaneOutput::finish_copies(Time now) {
+  crew_.call(*this, waiting(), now);
+  Lane& lane = lanes_.front();
+  while ((ready_ & copying_) != 0 && send(lane, crew_.time(now)) && build_next(lane, crew_.time(now))) continue;
+  // If the provider has no room, the rest is only copied.
+  const Mask taken_back = ready_.fetch_and(~copying_) & copying_;
+  for (; copying_ != 0; copying_ &= copying_ - 1) {
+    const int index = std::countr_zero(copying_);
+    Job& job = ring_->jobs[index];
+    if ((taken_back & bit_of(index)) != 0) {
+      job.burst.copy();
+    } else {
+      crew_.await([&] { return job.state == State::past; });
+    }
+  }
+  ready_ |= taken_back;
 }
 
 // One worker gains as much as three, since the caller then has about as much left to do.
@@ -232,7 +251,8 @@ bool LaneOutput::build_next(Lane& lane, Time now) {
   return false;
 }
 
-std::size_t LaneOutput::build(Lane& lane, const Job& job, Time now) {
+std::size_t LaneOutput::build(Lane& lane, Job& job, Time now) {
+  job.burst.copy();
   const LaneBurst& burst = job.burst;
   wire::Header header = burst.header;
   // The lowest bits may name the adapter.
@@ -242,8 +262,7 @@ std::size_t LaneOutput::build(Lane& lane, const Job& job, Time now) {
   const std::size_t overhead = burst.codec.overhead_bytes(), payload = burst.route.packet_bytes - overhead;
   const Bytes to(lane.staging.get(), burst.bytes + (burst.bytes + payload - 1) / payload * overhead);
   const auto next_piece = [piece = burst.pieces.begin()]() mutable { return *piece++; };
-  if (!to.empty())
-    burst.codec.seal(to, burst.route.packet_bytes, header, burst.first_number, 0, next_piece, burst.ahead);
+  if (!to.empty()) burst.codec.seal(to, burst.route.packet_bytes, header, burst.first_number, 0, next_piece);
   if (!job.finished.empty()) std::memcpy(to.data() + to.size(), job.finished.data(), job.finished.size());
   return to.size() + job.finished.size();
 }

@@ -14,6 +14,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <cstring>
 #include <optional>
 #include <vector>
 
@@ -32,10 +33,16 @@ struct LaneBurst {
   wire::Header header;  ///< That of the first packet.
   std::size_t bytes = 0;
   std::array<ConstBytes, 16> pieces{};
-  const std::byte* ahead = nullptr;  ///< As in `wire::PacketRun`.
+  /// What must first be copied into the record's snapshot, and to where.
+  ConstBytes uncopied{};
+  std::byte* copy_to = nullptr;
   wire::BurstCodec codec{};
   std::uint64_t first_number = 0;
 
+  void copy() {
+    if (!uncopied.empty()) std::memcpy(copy_to, uncopied.data(), uncopied.size());
+    uncopied = {};
+  }
   /// Names the stream's bytes from the header's offset on. Returns false if they are in too many pieces.
   bool gather(SendStream& stream);
 };
@@ -62,6 +69,8 @@ class LaneOutput final : public lanes::Work {
   std::size_t bursts_wanted(const Address& to, Time now);
   /// Adds a burst that begins in this record. It needs `has_free_job`.
   void spread(const LaneBurst& burst, SentRecord& record) { ready_ |= Mask{1} << prepare(burst, &record, true); }
+  /// Returns once no burst has bytes `uncopied`. The caller sends its share of them meanwhile.
+  void finish_copies(Time now);
   bool has_free_job() const { return busy() < kJobs; }
 
   /// Call after a turn of so many bytes, while other peers wait for theirs. Wakes a worker if that is worth it.
@@ -147,7 +156,7 @@ class LaneOutput final : public lanes::Work {
   void finish(std::size_t index);
   /// Claims the next burst, and builds it. Returns false if there is none.
   bool build_next(Lane& lane, Time now);
-  static std::size_t build(Lane& lane, const Job& job, Time now);
+  static std::size_t build(Lane& lane, Job& job, Time now);
   /// Returns false if the provider has no room for what the lane has built.
   bool send(Lane& lane, Time now);
 
@@ -163,6 +172,7 @@ class LaneOutput final : public lanes::Work {
   Time shares_until_{};
   bool shares_ = false;  ///< Whether the present slice hands turns over.
   Time time_{};          ///< When the caller last shared a slice or helped.
+  Mask copying_ = 0;     ///< The jobs that `finish_copies` must see to.
   Mask turns_ = 0;       ///< The jobs that keep their order, and may not have left yet.
   Mask last_turns_ = 0;  ///< Those of them that have no follower.
   std::optional<std::size_t> open_turn_;

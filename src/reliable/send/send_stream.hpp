@@ -13,7 +13,7 @@
 #include "base/assert.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/pool.hpp"
-#include "base/prefetch.hpp"
+#include "lanes/crew.hpp"
 #include "reliable/send/snapshots.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
@@ -43,10 +43,6 @@ struct SentRecord {
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   wire::Offset end() const { return begin + head_size + payload.size(); }
-  /// Where the next record's snapshot is likely to come from, for the bytes that are as far into it as this offset.
-  const std::byte* next_to_copy(wire::Offset offset) const {
-    return changing ? offset_address(payload.data(), payload.size() + (offset - begin)) : nullptr;
-  }
   /// The payload's bytes from the `skip`th on.
   ConstBytes payload_from(std::size_t skip) const {
     SENNIT_ASSERT(snapshot || !changing);

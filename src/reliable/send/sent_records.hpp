@@ -10,8 +10,8 @@ namespace sennit::reliable {
 class SentRecords {
  public:
   SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
-              LaneOutput& lanes, lanes::SharedCopies& copies)
-      : lanes_(lanes), snapshots_(copies), device_buffers_(provider, packet_builder, client) {}
+              LaneOutput& lanes)
+      : lanes_(lanes), device_buffers_(provider, packet_builder, client) {}
   ~SentRecords() { lanes_.withdraw_all(); }
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.

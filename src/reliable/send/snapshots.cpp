@@ -37,15 +37,6 @@ Snapshots::Pointer Snapshots::take(ConstBytes payload) {
   return snapshot;
 }
 
-Snapshots::Pointer Snapshots::take_on_lanes(ConstBytes payload, Time now) {
-  for (std::size_t size_class = 0; size_class < kClasses.size(); ++size_class) stock_up(size_class);
-  Pointer snapshot = allocate(payload.size());
-  std::byte* const to = snapshot->memory.get();
-  copies_.share(
-      payload.size(), [&](std::size_t at, std::size_t size) { std::memcpy(to + at, &payload[at], size); }, now);
-  return snapshot;
-}
-
 void Snapshots::give_back(Pointer snapshot) {
   if (snapshot->size_class == Snapshot::kNoClass) return;
   std::vector<Pointer>& spare = spare_[snapshot->size_class];
@@ -63,7 +54,7 @@ Snapshots::Pointer Snapshots::allocate(std::size_t size) {
   if (size <= kBlockBytes / 2 || size > kClasses.back().bytes) return make_snapshot(size);
   const std::size_t size_class = std::ranges::lower_bound(kClasses, size, {}, &SizeClass::bytes) - kClasses.begin();
   std::vector<Pointer>& spare = spare_[size_class];
-  stock_up(size_class);
+  for (std::size_t each = 0; each < (size_class == 0 ? 1 : kClasses.size()); ++each) stock_up(each);
   if (spare.empty()) return make_block(size_class);
   Pointer snapshot = std::move(spare.back());
   spare.pop_back();

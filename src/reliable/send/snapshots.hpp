@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "lanes/shared_copies.hpp"
+#include "sennit/buffers.hpp"
 
 namespace sennit::reliable {
 
@@ -26,21 +26,17 @@ class Snapshots {
   /// The most bursts of a payload whose memory is used again.
   static constexpr std::size_t kMostBursts = 16;
 
-  explicit Snapshots(lanes::SharedCopies& copies) : copies_(copies) {}
-
   Pointer take(ConstBytes payload);
-  /// As `take`, with the help of any workers.
-  Pointer take_on_lanes(ConstBytes payload, Time now);
+  /// Lends one that the caller must fill.
+  Pointer allocate(std::size_t size);
   /// This never allocates.
   void give_back(Pointer snapshot);
 
  private:
-  Pointer allocate(std::size_t size);
   /// Takes all spare blocks of a size at its first use, so that the heap does not grow later. Their pages cost nothing
   /// until they are used.
   void stock_up(std::size_t size_class);
 
-  lanes::SharedCopies& copies_;
   std::array<std::vector<Pointer>, 3> spare_;  ///< By size: for 1, 4 and 16 bursts.
 };
 

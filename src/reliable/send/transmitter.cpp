@@ -34,6 +34,12 @@ class Transmitter::Turn {
   std::size_t choose_lanes(std::size_t room);
   /// Gives lanes a burst of the next new bytes, if they are many of one record. Returns whether it did.
   bool send_on_lane();
+  /// Completes the snapshot of `uncopied_`, if there is such a record.
+  void finish_copy();
+  void copy_until(std::size_t end);
+  ConstBytes take_uncopied(std::size_t end) {
+    return uncopied_->payload.first(end).subspan(std::exchange(copied_, end));
+  }
   /// Gives a lane the turn's full packets, if they are many and all new. Returns whether it did.
   bool hand_over();
   /// Describes the next new bytes for a lane, or returns nothing if they are in too many pieces.
@@ -84,6 +90,9 @@ class Transmitter::Turn {
   std::size_t packets_ = 0;
   /// The signed hello that follows each packet of this turn. Empty unless the session's confirmation is pending.
   std::vector<std::byte> hello_;
+  /// The last record, while its snapshot is unfinished. Each lane copies what it sends.
+  const SentRecord* uncopied_ = nullptr;
+  std::size_t copied_ = 0;  ///< How much of its payload is copied, or left to lanes.
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool on_lanes_ = false;
@@ -111,8 +120,10 @@ bool Transmitter::Turn::run(std::size_t most_packets, bool may_hand_over) {
   }
   send_retransmissions();
   if (sent_retransmission_ && on_lanes_) tx_.packet_builder_.flush();  // Or the lanes' bursts would overtake them.
+  if (!on_lanes_) finish_copy();
   const bool hands_over = may_hand_over && hand_over();
   send_new_data();
+  finish_copy();
   const bool has_news = sent_new_data_ && !(on_lanes_ && can_go_on() && out_.peer_knows_of(backlog_));
   if (!sent_ack_ &&
       (has_news || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
@@ -177,12 +188,31 @@ bool Transmitter::Turn::send_on_lane() {
   const std::size_t bytes = std::min<std::size_t>(record.end() - out_.sent(), burst_payload());
   const paths::Departure departure = tx_.paths_.spread(*active_.address, departure_, bytes, now_);
   LaneBurst burst = lane_burst(departure, bytes).value();
+  if (&record == uncopied_) {
+    const std::size_t end = out_.sent() + bytes - record.begin - record.head_size;
+    burst.copy_to = record.snapshot->memory.get() + copied_;
+    burst.uncopied = take_uncopied(std::max(end, copied_));
+  }
   timestamp_ = out_.next_timestamp(now_, departure.lane);
   out_.begin_spreading(bytes);
   burst.header = note_sent({out_.sent(), out_.sent() + bytes}, Carries::new_data, (bytes + payload_ - 1) / payload_);
   timestamp_ = 0;
   lanes.spread(burst, record);
   return true;
+}
+
+void Transmitter::Turn::copy_until(std::size_t end) {
+  std::byte* const to = uncopied_->snapshot->memory.get() + copied_;
+  const ConstBytes part = take_uncopied(end);
+  std::memcpy(to, part.data(), part.size());
+}
+
+void Transmitter::Turn::finish_copy() {
+  if (uncopied_ == nullptr) return;
+  copy_until(uncopied_->payload.size());
+  if (uncopied_->on_lanes) tx_.records_.lanes().finish_copies(now_);
+  uncopied_ = nullptr;
+  copied_ = 0;
 }
 
 bool Transmitter::Turn::hand_over() {
@@ -237,9 +267,16 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
     const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
     SentRecord* record = tx_.records_.pull(out_.stream, client, active_.peer, payload_room);
     if (record == nullptr) break;
-    if (Snapshots& snapshots = tx_.records_.snapshots(); record->changing)
-      record->snapshot = on_lanes_ ? snapshots.take_on_lanes(record->payload, now_) : snapshots.take(record->payload);
     end_.draws_response |= record->draws_response;
+    if (record->changing) {
+      record->snapshot = tx_.records_.snapshots().allocate(record->payload.size());
+      uncopied_ = record;
+      if (on_lanes_ && record->payload.size() > 2 * burst_payload()) {
+        copy_until(payload_);  // So much may share a packet with the record before.
+        break;
+      }
+      finish_copy();
+    }
     if (lends()) tx_.records_.lend_to_device(*record);
   }
   backlog_ = client.backlog(active_.peer).bytes;
@@ -265,6 +302,7 @@ void Transmitter::Turn::send_retransmissions() {
 void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
     if (on_lanes_ && send_on_lane()) continue;
+    if (uncopied_ != nullptr && out_.sent() >= uncopied_->begin) finish_copy();
     const wire::Offset end = on_lanes_ ? out_.stream.record_at(out_.sent()).end() : out_.stream.end();
     if (send_full_packets({out_.sent(), end}, Carries::new_data)) continue;
     wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
