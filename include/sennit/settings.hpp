@@ -92,7 +92,8 @@ struct SENNIT_API Settings {
   std::string trace;
 
   /// The most threads that work on a domain's large transfers, with the caller's. They use only idle cores.
-  std::size_t lanes = 4;
+  /// With 0, they are half as many as the cores that the process may use, but from 4 to 8.
+  std::size_t lanes = 0;
   /// How many source ports large transfers may use, and to try when a path goes quiet. With 1, only the endpoint's own.
   std::size_t flows = 16;
   bool detours = true;  ///< Reach a peer by way of another machine of the job if need be, and serve others so.

@@ -197,7 +197,8 @@ void for_each_setting(Row row) {
       "lines on stderr: off; warn (slow joins, and recoveries); info (also endpoints and peer events); debug (also "
       "failed operations)");
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
-  row("lanes", &S::lanes, Count{1, 16}, "most threads on a large transfer, if cores are idle; 1: only the caller");
+  row("lanes", &S::lanes, Count{0, 16},
+      "most threads on a large transfer, if cores are idle; 1: only the caller; 0: half of the cores, from 4 to 8");
   row("flows", &S::flows, Count{1, 16}, "source ports for large transfers and quiet paths; 1: only our own");
   row("detours", &S::detours, Switch{},
       "reach a peer by way of another machine of the job if need be, and serve others so");

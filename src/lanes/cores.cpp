@@ -13,6 +13,7 @@
 
 #include "base/clock.hpp"
 #include "base/uncancelable.hpp"
+#include "lanes/crew.hpp"
 
 namespace sennit::lanes {
 namespace {
@@ -53,6 +54,11 @@ std::size_t usable_cores() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return 1;
   return std::min<std::size_t>(CPU_COUNT(&allowed), cores_in_control_groups());
+}
+
+// Beyond four, lanes gain only where the peer has as many cores again, and it may be on this machine.
+std::size_t lanes_for(std::size_t cores, std::size_t setting) {
+  return std::min({setting != 0 ? setting : std::clamp<std::size_t>(cores / 2, 4, 8), cores, kMostLanes});
 }
 
 bool machine_has_room() {

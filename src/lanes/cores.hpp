@@ -11,6 +11,8 @@ namespace sennit::lanes {
 
 /// How many cores this thread may keep busy, by its affinity and the quota of its control groups.
 std::size_t usable_cores();
+/// How many lanes a process with so many cores gets, for this value of the setting.
+std::size_t lanes_for(std::size_t cores, std::size_t setting);
 /// The whole cores that the text of a `cpu.max` file allows, or `SIZE_MAX` if it sets no quota.
 std::size_t cores_in_quota(std::string_view text);
 

@@ -42,7 +42,7 @@ bool is_running(std::jthread& thread) {
 
 std::size_t ThreadCrew::size() {
   if (size_ == 0) {
-    const std::size_t size = most_lanes_ == 1 ? 1 : std::min({most_lanes_, usable_cores(), kMostLanes});
+    const std::size_t size = most_lanes_ == 1 ? 1 : lanes_for(usable_cores(), most_lanes_);
     workers_ = std::make_unique<Worker[]>(size - 1);
     size_ = size;
   }
@@ -61,7 +61,9 @@ bool ThreadCrew::has_idle_cores(Time now) {
 bool ThreadCrew::has_spare_cores(Time now) {
   if (size() != 1 && now >= counts_again_at_) {
     counts_again_at_ = now + kCountPeriod;
-    machine_has_room_ = machine_has_room();
+    // The ranks of a full machine sometimes sleep all at once, so one count is not believed against the one before.
+    const bool had_room = std::exchange(counted_room_, machine_has_room());
+    machine_has_room_ = had_room && counted_room_;
   }
   return machine_has_room_ && has_idle_cores(now);
 }

@@ -69,6 +69,7 @@ class ThreadCrew final : public Crew {
   std::size_t next_entry_ = 0;  ///< The entry of `works_` that the next new work replaces.
   Time counts_again_at_{};      ///< When `machine_has_room_` is out of date.
   bool machine_has_room_ = false;
+  bool counted_room_ = true;  ///< What the last count alone showed.
   alignas(kApart) std::array<std::atomic<Work*>, 12> works_{};
   std::atomic<std::size_t> working_ = 0;
 };

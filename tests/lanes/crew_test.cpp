@@ -37,6 +37,13 @@ TEST(Cores, AQuotaCountsWholeCores) {
   for (const char* none : {"max 100000", "-1 100000", "", " ", "5 0"}) EXPECT_EQ(cores_in_quota(none), SIZE_MAX);
 }
 
+TEST(Cores, LanesGrowWithThemUnlessTheSettingSaysHowMany) {
+  for (const auto& [cores, lanes] : {std::pair{1U, 1U}, {3U, 3U}, {8U, 4U}, {12U, 6U}, {128U, 8U}})
+    EXPECT_EQ(lanes_for(cores, 0), lanes) << cores;
+  EXPECT_EQ(lanes_for(8, 8), 8U);
+  EXPECT_EQ(lanes_for(128, 2), 2U);
+}
+
 TEST(Crew, APinnedProcessHasNoWorkers) {
   std::jthread([] {
     cpu_set_t one{};
