@@ -15,6 +15,8 @@ namespace sennit::lanes {
 inline constexpr std::size_t kMostLanes = 16;
 /// The backlog for one peer from which it pays to wake workers. See journal/lanes.md.
 inline constexpr std::size_t kLeastBytes = 1 << 20;
+/// How many peers must be waiting for a turn of bulk before it pays to hand those to a worker.
+inline constexpr std::size_t kLeastPeers = 2;
 /// How many times longer than usual the records are that lanes share. All lanes must meet at the end of each.
 inline constexpr std::size_t kStretch = 4;
 /// What threads write is kept this many bytes apart, since processors fetch cache lines in pairs.

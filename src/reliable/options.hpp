@@ -72,6 +72,7 @@ struct Options {
   lanes::Crew* crew =
       nullptr;  ///< The workers for large transfers, which must outlive the transport, if there are any.
   std::size_t least_lane_bytes = lanes::kLeastBytes;  ///< The simulator lowers it.
+  std::size_t least_lane_peers = lanes::kLeastPeers;  ///< Likewise.
   FanInLimits fan_in{};
   TraceEventObserver* observer = nullptr;
   /// The job's addresses, from which relays are chosen. If null, no detours are taken.

@@ -307,7 +307,7 @@ class ReliableTransport final : public Transport {
   lanes::Crew no_workers_;
   lanes::Crew& crew_ = options_.crew != nullptr ? *options_.crew : no_workers_;
   lanes::SharedCopies copies_{crew_};
-  LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, statistics_};
+  LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, options_.least_lane_peers, statistics_};
   PacketBuilder packet_builder_{provider_, statistics_, &lane_output_};
   SentRecords records_{provider_, packet_builder_, client_, lane_output_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};

@@ -64,7 +64,7 @@ class Turns : public testing::Test {
   Recorder provider_;
   AwakeCrew crew_;
   Statistics statistics_;
-  LaneOutput output_{provider_, crew_, lanes::kLeastBytes, statistics_};
+  LaneOutput output_{provider_, crew_, lanes::kLeastBytes, lanes::kLeastPeers, statistics_};
 };
 
 TEST_F(Turns, NothingOvertakesOneForTheSameAddressAndOthersDoNotWait) {

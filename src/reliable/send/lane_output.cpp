@@ -102,7 +102,7 @@ void LaneOutput::finish_copies(Time now) {
 
 // One worker gains as much as three, since the caller then has about as much left to do.
 void LaneOutput::note_turn(std::size_t bytes, std::size_t peers_waiting, Time now) {
-  if (peers_waiting < 2 || bytes < kLeastTurnToWakeFor || now < rests_until_ || !provider_has_lanes_) return;
+  if (peers_waiting < least_peers_ || bytes < kLeastTurnToWakeFor || now < rests_until_ || !provider_has_lanes_) return;
   if (!crew_.has_spare_cores(now) || (!ring_ && !open())) return;
   shares_until_ = now + kSharingAfterTurn;
   crew_.call(*this, 1, now);

@@ -52,9 +52,14 @@ class LaneOutput final : public lanes::Work {
   /// A turn that is spread pulls one record of up to so many bursts.
   static constexpr std::size_t kBurstsInTurn = Snapshots::kMostBursts;
 
-  /// `least_bytes` is the backlog from which it pays to spread it.
-  LaneOutput(DatagramProvider& provider, lanes::Crew& crew, std::size_t least_bytes, Statistics& statistics)
-      : provider_(provider), crew_(crew), least_bytes_(least_bytes), statistics_(statistics) {}
+  /// `least_bytes` is the backlog from which it pays to spread it, and `least_peers` is as `lanes::kLeastPeers`.
+  LaneOutput(DatagramProvider& provider, lanes::Crew& crew, std::size_t least_bytes, std::size_t least_peers,
+             Statistics& statistics)
+      : provider_(provider),
+        crew_(crew),
+        least_bytes_(least_bytes),
+        least_peers_(least_peers),
+        statistics_(statistics) {}
   ~LaneOutput() override { close(); }
 
   /// Waits until no worker is in the provider, and closes its lanes.
@@ -162,7 +167,7 @@ class LaneOutput final : public lanes::Work {
 
   DatagramProvider& provider_;
   lanes::Crew& crew_;
-  std::size_t least_bytes_;
+  std::size_t least_bytes_, least_peers_;
   Statistics& statistics_;
   const ProviderLimits limits_ = provider_.limits();
   bool idle_ = true;

@@ -15,7 +15,10 @@ void add_lanes(Plan& plan, std::uint64_t seed, Random& random) {
   for (ProcessOptions& process : plan.processes) {
     process.library.settings.encrypt = encrypt;
     process.library.least_lane_bytes = pick<std::size_t>(random, {1, 1, 2 << 10, 32 << 10});
-    if (seed >= kFirstTurnSeed) process.library.least_lane_bytes = 1 << 30;
+    if (seed >= kFirstTurnSeed) {
+      process.library.least_lane_peers = 0;
+      process.library.least_lane_bytes = seed < kFirstMixedSeed ? 1 << 30 : 128 << 10;
+    }
     process.socket.has_lanes = random.chance(0.9);
     process.socket.lane_refusal = pick(random, {0.0, 0.1, 0.5});
     process.crew = {.lanes = pick<std::size_t>(random, {1, 2, 4, 4}),

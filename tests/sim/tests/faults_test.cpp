@@ -34,6 +34,10 @@ TEST(Faults, TurnsThatAreHandedToLanesBreakNoPromise) {
   EXPECT_GT(reached.bytes_by_workers, 0U);
 }
 
+TEST(Faults, NorDoSuchTurnsBetweenTransfersThatAreSpread) {
+  expect_clean({.first_seed = kFirstMixedSeed, .runs = 200});
+}
+
 TEST(Faults, CarriersThatArePausedOrKilledFailNothingOfTheirNeighbours) {
   const SeedSweepResult result = expect_clean({.first_seed = kFirstSeedWithBundles, .runs = 300});
   const Statistics& library = result.marks.library;
