@@ -180,6 +180,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
+- [cost-per-byte.md](cost-per-byte.md): where a byte's time goes, prefetching under the cipher, and a worker that sends for many peers.
 - [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.
 - [where-the-time-goes.md](where-the-time-goes.md): the night of 8,000 ranks phase by phase, beside its limit, and what to speed up.
 - [validating-paths.md](validating-paths.md): paths that drop large bursts or mark every packet, and addresses that last.
