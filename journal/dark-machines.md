@@ -47,8 +47,19 @@ The replacements start only at the report.
 | 1 | 5.5 s | 6.49 | 6.60 |
 | 51 | 5.5 s | 6.46 | 7.03 |
 
+The surviving night ran in netlab with default settings, without LTO, on three busy cores of a Zen 5. Spares waited, and hosts were cut off while it ran flat out.
+
+| hosts x ranks, lost | runs | it goes on after, s | 99th-percentile step, ms | slowest step, s |
+|---|---|---|---|---|
+| 6 x 4, one, before | 1 | 9.56 | 49 | 9.63 |
+| 6 x 4, each host in turn | 6 | 6.14 to 6.31 | 55 to 76 | 6.25 to 6.40 |
+| 40 x 2, two | 2 | 7.31, 7.32 | 442, 488 | 7.84, 7.94 |
+
+**Spares had to be prepared after all.** In one of the first three runs the night went on only after 8.72 s, having waited 2.3 s for them. By reading, the spares of a machine all speak to one member, and waited out its timeout if that was
+on the lost machine. Now they ask others as soon as it is overdue. The table is with that change.
+
 ## What was not built
 
-**Preparing the ballot and the spares meanwhile.** The first ballot of a view is open from the start, and a member's promise travels with its finding. From the report to the agreement took 0.05 s in a real night, and the whole recovery of 65,536 simulated monitors 0.1 s.
+**Preparing the ballot, and fetching checkpoints, meanwhile.** The first ballot of a view is open from the start, and a member's promise travels with its finding. From the report to the agreement took 0.05 s in a real night, and the whole recovery of 65,536 simulated monitors 0.1 s.
 
 **Counting only from the last heartbeat.** Then a member's own outage, followed by the machine's, would add up. The clock of the questions prevents that.

@@ -163,8 +163,9 @@ void Membership::take(const Report& report) {
     introduce_to({sender}, news.job);
   if (news.job != 0 && participates()) catch_up(report);
   const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
-  if (standing_ == Standing::candidate && !sponsor_ && may_sponsor) {
+  if (seeks_sponsor() && may_sponsor) {
     sponsor_ = sender;
+    is_sponsor_overdue_ = false;
     exited_introducers_.clear();
     next_repeat_ = kNever;
   }
@@ -417,7 +418,9 @@ void Membership::follow_last_words(const Member& contact, std::uint64_t last_wor
   }
 }
 
+// A spare must not wait out the timeout of a sponsor whose machine it is about to replace.
 void Membership::contact_overdue(const Member& contact) {
+  if (view_ && sponsor_ == contact) is_sponsor_overdue_ = true;
   if (standing_ == Standing::member && !finished() && view_->contains(contact)) suspect(contact, true);
 }
 
@@ -552,7 +555,7 @@ Time Membership::run(Time now) {
     next_repeat_ = kNever;
     return next_count;
   }
-  const bool seeks_parent = standing_ == Standing::candidate && !sponsor_;
+  const bool seeks_parent = seeks_sponsor();
   if (seeks_parent && introducers_.empty()) return kNever;
   const Duration gap = seeks_parent ? kAttemptGap : peer_timeout_ / 2;
   if (now >= next_repeat_) repeat();
@@ -660,7 +663,7 @@ void Membership::follow_roll_call(std::uint32_t number) {
 // while both its ends are alive. A candidate's introducers may all be gone, so it tries members of its view as well.
 void Membership::repeat() {
   for (const auto& [member, link] : links()) replies_.try_emplace(member, false);
-  if (standing_ == Standing::member || sponsor_) return;
+  if (!seeks_sponsor()) return;
   replies_.try_emplace(introducers_[attempts_++ % introducers_.size()], false);
   const Member* member =
       view_ ? &view_->members[digest_of(self_.slot, attempts_) / 2 % view_->members.size()] : nullptr;

@@ -185,6 +185,7 @@ class Membership {
     return news_.revoked || wish_ == Wish::finish ||
            (view_->has_teams() && news_.spares.size() >= view_->roster.team_size);
   }
+  bool seeks_sponsor() const { return standing_ == Standing::candidate && (!sponsor_ || is_sponsor_overdue_); }
   SlotSet expected_spares() const;
   bool is_parent(const Member& member) const {
     return voting_.parent != nullptr ? *voting_.parent == member : sponsor_ == member;
@@ -283,6 +284,7 @@ class Membership {
   /// that one.
   std::map<decltype(Address::ip), Member> view_holders_;
   std::optional<Member> sponsor_;    ///< While this process is a candidate, the member that it reports to.
+  bool is_sponsor_overdue_ = false;  ///< Whether the next member that answers is to take its place.
   std::vector<Member> introducers_;  ///< The members that this candidate asks, in turn, to be its sponsor.
   std::set<Member> exited_introducers_;
   std::uint64_t sought_job_ = 0;  ///< The job that the introducers were members of, or 0 if that is not known.

@@ -275,6 +275,22 @@ TEST(WriteOff, AMinorityKeepsAskingForLastWordsAndGoesOnWhenTheyCome) {
   EXPECT_EQ(job.vacant_for(1), std::vector<Slot>{0});
 }
 
+TEST(Replacement, OneWhoseSponsorIsOverdueIsReadyWhenThatIsWrittenOff) {
+  SmallJob job(3);
+  job.replace(0);
+  job.pass(1s);
+  ASSERT_TRUE(job[3].links().contains(job[0].self()));
+  job.paused = {0};
+  job[3].contact_overdue(job[0].self());
+  job.accuse(1, 0);
+  job.pass(10s);
+  for (const std::size_t process : {1, 2}) job[process].set_wish(Wish::replace_all, 0);
+  EXPECT_FALSE(job[3].links().contains(job[0].self()));
+  job[3].set_wish(Wish::replace_all, 0);
+  job.pass(1s);
+  EXPECT_EQ(job[3].standing(), Standing::member);
+}
+
 TEST(Replacement, OneThatIsAdmittedTwiceIsReportedAsLostAndAsNew) {
   SmallJob job(3);
   job.paused = {2};
