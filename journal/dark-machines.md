@@ -46,6 +46,7 @@ The replacements start only at the report.
 |---|---|---|---|
 | 1 | 5.5 s | 6.49 | 6.60 |
 | 51 | 5.5 s | 6.46 | 7.03 |
+| 51 | 5.3 s, as shipped | 6.27 | 6.86 |
 
 The surviving night ran in netlab with default settings, without LTO, on three busy cores of a Zen 5. Spares waited, and hosts were cut off while it ran flat out.
 
