@@ -128,3 +128,8 @@ The tail of an ordinary step is only 7% of it, and comes from the hypervisor. Mo
 
 `--timeline` made no difference that these runs can show. Reading a thread's processor time around every call would have cost a system call each, so stretches under 50 µs are timed by the clock alone.
 The first version spread a rank's processor time evenly over one long wait, and so the cores' shares in the tail added up to 110%. They are now scaled to what the kernel counted. The shares above were not affected.
+
+## The second table
+
+**The question, written before the machines were borrowed again.** Since the first table, waiting ranks offer a crowded core more often, waiting collectives open few sessions, and the gather and liveness have changed.
+Each was measured where all hosts share the same cores. What do they gain together on the same 125 machines, in turns with the first table's build, and where does the time go now?
