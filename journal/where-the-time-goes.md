@@ -120,7 +120,7 @@ On the real machines the gather added 1.5 s to its step, which would be 12 s at 
    Its neighbours' notes and halos wait for it, and the cores are a fifth idle meanwhile.
 3. **Make the gather's cost follow machines.** It adds 1.5 s here, with the root's machine partly idle, and it is the one part of a step that grows with the job.
 
-The tail of an ordinary step is only 7% of it, and comes from the hypervisor. Moving or repeating slow machines' work would gain little.
+The tail of an ordinary step is only 7% of it, and comes from the hypervisor. [The second table](#the-second-table) shows that slow machines cost more than that, and corrects the second point.
 
 **My wrong guess** was that live ranks would be given up at this density. In six runs none was.
 
@@ -133,3 +133,33 @@ The first version spread a rank's processor time evenly over one long wait, and 
 
 **The question, written before the machines were borrowed again.** Since the first table, waiting ranks offer a crowded core more often, waiting collectives open few sessions, and the gather and liveness have changed.
 Each was measured where all hosts share the same cores. What do they gain together on the same 125 machines, in turns with the first table's build, and where does the time go now?
+
+The new build is `b23b3797`. It has `82c70fd1`, the change to crowded cores that was taken back afterwards, and it **lacks the fan-in bundles**, which came later. These are other machines of the same kind.
+Plain UDP again carried 123 MB/s, so the limit is the same. They cost 29 core-hours. [The reports](results/where-the-time-goes/second.jsonl) of the three runs that finished have `wrong` 0, and nobody was given up in them.
+
+| in the order run | 20 steps, s | times the limit | median step, s | slowest step, s | processor time for a rank and step, ms |
+|---|---|---|---|---|---|
+| new, seed 1 | 46.7 | 5.9 | 2.10 | 5.0 | 26.4 |
+| old, seed 1 | did not finish | | | | |
+| old, seed 2 | 54.7 | 6.9 | 2.48 | 4.8 | 28.4 |
+| new, seed 2 | 52.0 | 6.6 | 2.14 | **10.0** | 26.2 |
+
+The second run started late on one machine, and my script stopped it after 70 s. **No gain is shown.** One pair is too few, and the old build took 43 s on the first set of machines.
+
+| the new build's two runs, s | half had begun | all had begun | half of the machines finished | 90% | the last |
+|---|---|---|---|---|---|
+| start and join | 0.7, 0.6 | 2.5, 1.8 | 3.3, 2.4 | 3.6, 2.8 | 4.6, 3.5 |
+| set-up | 0.7, 0.5 | 2.0, 1.6 | 3.9, 2.3 | 4.5, 2.7 | 6.5, 3.9 |
+| the first step | 1.0, 0.6 | 3.6, 2.1 | 4.0, 2.5 | 4.3, 2.5 | 5.0, 2.5 |
+| an ordinary step | 0.35, 0.29 | 1.32, 1.35 | 1.78, 1.79 | 1.94, 2.02 | 2.04, 2.17 |
+| a step with the gather | 0.31, 0.30 | 2.11, 1.14 | 2.67, 6.17 | 2.86, 6.22 | 3.39, 6.29 |
+
+Up to an ordinary step's 90%, the cores spent 1% computing, 35% in the library, 25% on other programs and none on the disk. The hypervisor took 12%, and 27% was idle. Ranks that needed only the all-reduce still used 13%.
+Single requests took about as long as in the first table, but for the slow gather below. The last machine was short of cores in 34 steps of 40, and waited in the others.
+
+- **The first table made me misread the all-reduce.** It showed only when the last rank began. Half of the machines have all begun after 0.3 s, and only the slowest take 1.3 s. Yet half finish only 0.45 s after that.
+  So nearly every machine waits for the few late ranks, whose notes and halos it needs. **Slow machines matter far more than the short tail suggests**: their lateness comes at the start of a step, and spreads. What sets the step is
+  how long the slowest machines take over their own work, so less work for each rank helps most there.
+- **One gather took 10 s,** where the new build's other three took 2.6 to 3.8. Half of the machines finished only after 9.9 s. The root's machine was 15% idle towards the end, and its sockets dropped 97,642 datagrams in that run,
+  against 12,041 in the other. The cause was not traced.
+- **A launcher again exited 10 s after the rest,** in one run of the three. That is what made the next run start late. It is not traced either.
