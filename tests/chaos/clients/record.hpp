@@ -14,7 +14,7 @@
 #include <string>
 
 using u64 = std::uint64_t;
-constexpr u64 kNodes = 16, kLives = 96, kRows = 1 << 19, kAny = 255;
+constexpr u64 kNodes = 20, kLives = 96, kRows = 1 << 19, kAny = 255;
 constexpr u64 kSlots = 48, kSmallSlots = 40, kSmall = 64 << 10, kLarge = 2 << 20, kWindow = 512 << 10;
 
 enum Kind : u64 {

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-NODES, LIVES, ROWS, ANY, SLOTS, LARGE, WINDOW = 16, 96, 1 << 19, 255, 48, 2 << 20, 512 << 10
+NODES, LIVES, ROWS, ANY, SLOTS, LARGE, WINDOW = 20, 96, 1 << 19, 255, 48, 2 << 20, 512 << 10
 KINDS = """none send buffered receive write read mark fetch glance told away memory close given_up inject
 oversized cramped fork event""".split()
 (

@@ -459,6 +459,14 @@ def bundles(folder: str, seed: int) -> None:
         mesh.storm(60, 3, range(16))
 
 
+def fan_in(folder: str, seed: int) -> None:
+    """A host has 18 nodes, which carry each other's packets to two hubs and are stopped and killed meanwhile."""
+    with Mesh(folder, seed, ("node",) * 20, per_host=18, profile="clean", loss=[0, 0, 1][seed % 3]) as mesh:
+        counters.insist_on(mesh, "turns_parked", "packets_fanned_in")
+        mesh.later(mesh.flicker, 60)
+        mesh.storm(60, 3, range(20))
+
+
 def lanes(folder: str, seed: int) -> None:
     """A storm for four nodes that move megabytes by lanes. Their threads need idle cores, so run it alone."""
     settings = dict(profile="clean", loss=[0, 0, 1][seed % 3], SENNIT_ENCRYPT=str(seed % 2))
@@ -630,6 +638,7 @@ TRIALS = [
     extras,
     shapes,
     bundles,
+    fan_in,
     lanes,
     zombies,
     held,
