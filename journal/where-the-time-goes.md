@@ -161,5 +161,5 @@ Single requests took about as long as in the first table, but for the slow gathe
   So nearly every machine waits for the few late ranks, whose notes and halos it needs. **Slow machines matter far more than the short tail suggests**: their lateness comes at the start of a step, and spreads. What sets the step is
   how long the slowest machines take over their own work, so less work for each rank helps most there.
 - **One gather took 10 s,** where the new build's other three took 2.6 to 3.8. Half of the machines finished only after 9.9 s. The root's machine was 15% idle towards the end, and its sockets dropped 97,642 datagrams in that run,
-  against 12,041 in the other. The cause was not traced.
+  against 12,041 in the other. The old build dropped 87,785 and had no such step, so that alone does not explain it. The cause was not traced.
 - **A launcher again exited 10 s after the rest,** in one run of the three. That is what made the next run start late. It is not traced either.
