@@ -32,7 +32,8 @@ The link also starts for any peer that has been silent for 1.25 s. Over shared m
 | The search for a path is quick enough without the excuse. | With a quarter of all flows broken and waits of 300 ms for cores, 4 of 4 seeds failed. The excuse had hidden searches of over 9 s. | A search that hurries moves sooner, unless the link is overloaded. That incast takes 11 to 18 s in place of 23 to 28. |
 
 An early version had no violation in 18,600 fresh fault seeds of six families. The later mends were not swept. Crowded detours at 3 Mbit/s fail in 10 of 40 seeds, against 9.
-Nearly the last version passed 80 tests of `faults/`, seven trials of `chaos/` and 109 tests of the simulator, and failed one seed of `rare_seeds_give_up_live_peers`, which fails without it too. The rest was not reached.
+Nearly the last version passed 80 tests of `faults/`, seven trials of `chaos/` and 109 tests of the simulator, and failed one seed of `rare_seeds_give_up_live_peers`, which fails without it too. The rest was not reached, nor was `slow_root_is_given_up`.
+An earlier version failed `LongPause.AWaitingMessageOfASenderThatWasPausedTooIsDelivered` once, and then in 60 copies at one moment. The shell that had started them was ending just then, which may have hung up the stopped processes.
 
 ### What keeps it out
 
@@ -62,7 +63,8 @@ Sharing each rank's port, or borrowing its socket, would need no port of the age
 |---|---|---|
 | `allocating_rank_is_given_up`, real: 1 GiB filled under the lock beside 31 busy loops | not run | delivered after 19 s |
 | the surviving night of 16 x 64 on four cores, two steps, real | 52 ranks lost touch, and it had not ended after 150 s | nobody was given up, in 58 s |
-| the plain night of 3 x 192 on four cores, three steps, real | nobody was given up | not run |
+| the plain night of 3 x 192 on four cores, three steps, real | nobody was given up | the same, and with `--survive` |
+| the plain night of 16 x 64 on four cores, two steps, real | not run | nobody was given up |
 | five staged cases with 1,500 seeds each, at 0, 1 and 10% loss | | 3 runs failed, all at 10% |
 
 In one of those three a pause of the agent failed a lone rank that was held up. In two a blocked port was reported late, once after 14 s, probably because local packets reached the socket.
