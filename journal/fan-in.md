@@ -62,13 +62,22 @@ Each is the median of four to seven roots in one run, without LTO, on a Zen 5 vi
 | no padded probe rides on such an answer, and a small job asks for no grant | 77 to 87 | 51 to 57 |
 | acknowledgements wait for neighbours' cores, and [no shared memory is sought at other machines](first-contact.md) | 47 | 34 |
 
+In three alternating runs of the finished version, a first contact took 40, 53 and 52 µs against 173, 151 and 154, and a second 40, 51 and 51 against 139, 139 and 153. That is a third, where the goal was a quarter.
+A fetch-add took 53 and 46 against 160 and 153, in one run. The two direct senders of each machine, the probes to them and the later liveness checks still wake the root.
+
 **The root paid for wake-ups, and not for packets.** Each cost about 50 µs here, and it had 600 to 900 in a gather: for each message, for each ACK, and for two stale timers of each session. Reading and opening a packet is a few µs.
 The first version cut the packets to a third and gained nothing. With the root on the senders' crowded cores it was even worse, at 103 and 80 against 78 and 71.
 
 A suspension of ECN, which a few probes to a sender that waits for its core bring about, also barred all bundles to that machine. It no longer bars a hub's.
 
-**What it costs.** On those crowded cores a second gather took 142 to 192 µs for each sender, against 112 to 192 before: a parked packet waits for its carrier's turn on a core, and the root was not the bottleneck.
+**What it costs.** In those three runs a second gather took 160 to 173 µs of wall time for each sender, against 134 to 160 before: a parked packet waits for its carrier's turn on a core, and the root was not the bottleneck.
 The night at 3 x 64 took 6.4 and 6.7 s against 7.0 and 7.5, but other changes lie between those two builds.
+
+`plugin-gather --yield` at 2 x 32 on three cores took 0.15 and 0.09 s for a step, against 0.34 and 0.43 over `tcp;ofi_rxm`. Only its tickets can be parked, so little of that is the bundles' doing.
+
+## The checks
+
+4,000 simulated fault runs from seed 3500000000000 on, spread over three versions, broke no promise. Nor did the chaos trial `fan_in` at seed 7402, with 32 faults and at least 1,359 parked turns.
 
 ## Not done
 
