@@ -53,6 +53,7 @@ class ContactPoints {
     inquires_at_root_ = true;
     last_inquiry_ = {};
   }
+  void record_view() { record(announcement()); }
   void take(const bootstrap::TransferResult& transfer);
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);

@@ -80,6 +80,13 @@ Monitor::Milestones Monitor::milestones() {
   return milestones_;
 }
 
+void Monitor::found(membership::View view) {
+  with_membership([&](Membership& membership) {
+    membership.found(std::move(view));
+    if (contact_points_ && membership.standing() == Membership::Standing::member) contact_points_->record_view();
+  });
+}
+
 void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
 }

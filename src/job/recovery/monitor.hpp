@@ -81,6 +81,8 @@ class Monitor {
   bool had_predecessor_here();
   Milestones milestones();
   void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
+  /// Begins the job with this view, and writes the rank's record. The process may die before the thread has run.
+  void found(membership::View view);
   void inquire_at_root();
   ContactPoints::Root root();
   std::optional<bootstrap::Refusal> refusal();

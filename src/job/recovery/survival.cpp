@@ -152,10 +152,7 @@ void Survival::join(const JoinWait& wait) {
 }
 
 void Survival::find_job(const JoinWait& wait) {
-  if (job_.size == 1) {
-    View view = first_view({monitor_.rank_address()}, job_);
-    return monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
-  }
+  if (job_.size == 1) return monitor_.found(first_view({monitor_.rank_address()}, job_));
   // No job begins without its first rank.
   const bool has_spares = job_.launch.founders() < job_.launch.size;
   if (job_.rank >= job_.launch.founders() || (job_.rank == 0 && has_spares && !job_.launch.may_begin))
@@ -269,8 +266,7 @@ void Survival::register_rank(const JoinWait& wait) {
                             },
                         .on_unserved = [this] { give_up_dead_job(); }});
   const AddressTable table = arrival.run(wait);
-  View view = first_view(table.rank_addresses, job_);
-  monitor_.with_membership([&](Membership& membership) { membership.found(std::move(view)); });
+  monitor_.found(first_view(table.rank_addresses, job_));
 }
 
 Time Survival::await_admission(const JoinWait& wait) {

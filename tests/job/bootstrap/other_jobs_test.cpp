@@ -61,14 +61,15 @@ TEST(OtherJobs, AJobThatAwaitsReplacementsForAMachineDoesNotTakeTheRanksOfAnothe
   EXPECT_EQ(occurrences(result, "lost ["), 0) << result;
 }
 
-TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
+void expect_restart_without_root_or_contact_point(const std::string& program_of_victims) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   if (shell("command -v nft").status != 0) GTEST_SKIP() << "needs nft";
   const Netlab lab(3);
   // Ranks 2 and 3 stop themselves. Whichever has the contact point stays so, until the other has been replaced.
-  const ShellResult result = job_script(lab.preamble() + kOtherJobsLab + R"script(
+  const ShellResult result = job_script(lab.preamble() + kOtherJobsLab + "victim=" + program_of_victims + R"script(
     export SENNIT_PEER_TIMEOUT=3s WAIT_SECONDS=15 VICTIMS='2 3' SIGNAL=19
-    for node in 0 1 2; do launch $node $node --root h0:7000 --restart 1 -- surviving_rank; done
+    programs=(surviving_rank $victim surviving_rank)
+    for node in 0 1 2; do launch $node $node --root h0:7000 --restart 1 -- ${programs[node]}; done
     await victim 2
     holder=$($lab on 1 ss -Hunap 'sport = :7000' | sed 's/.*pid=\([0-9]*\).*/\1/;q')
     $lab on 0 nft "add table ip wall; add chain ip wall c { type filter hook input priority 0; };
@@ -77,6 +78,14 @@ TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
     await '^ok' 4; for _ in {1..200}; do (($(grep -c '^ok' $dir/log) < 5)) || break; sleep 0.05; done
     cat $dir/log)script");
   EXPECT_EQ(occurrences(result, " of 5\n"), 5) << result;
+}
+
+TEST(Restart, NeedsNeitherTheRootNorTheContactPointOfItsMachine) {
+  expect_restart_without_root_or_contact_point("surviving_rank");
+}
+
+TEST(Restart, NeedsNeitherEvenIfTheRanksMonitorHadNotRunSinceItJoined) {
+  expect_restart_without_root_or_contact_point("late_monitor_rank");
 }
 
 // Rank 1 of the first job fails before it joins, while rank 0 is slow to start.
