@@ -172,6 +172,7 @@ bool bind_over_vacant_port(int socket, const Address& address, const PortRange& 
 FileDescriptor lock_address(const Address& address) {
   const sockaddr_un name = name_of_lock(address);
   FileDescriptor lock = open_local();
+  ::shutdown(lock.get(), SHUT_RD);  // Anybody could otherwise send it a descriptor whose close blocks ours.
   const bool locked = ::bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
   return locked ? std::move(lock) : FileDescriptor();
 }

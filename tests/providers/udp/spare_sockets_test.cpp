@@ -1,6 +1,7 @@
 #include "providers/udp/spare_sockets.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/un.h>
 
 #include "providers/datagram/packets.hpp"
 #include "providers/udp/arrival_reader.hpp"
@@ -97,6 +98,15 @@ TEST_P(SpareSockets, KeepOtherEndpointsAndWitnessesOffTheAddressUntilTheyClose) 
     send_text(*sender, address, "hello", 1000);
     ASSERT_EQ(read().size(), 1U);
   }
+}
+
+// Anybody may send to it, and a descriptor that waited there could block our close.
+TEST_P(SpareSockets, TheLockOfTheirAddressTakesNoMessage) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  std::ranges::copy("sennit-bind-" + socket->address().to_string(), &name.sun_path[1]);
+  const FileDescriptor caller(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(::connect(caller.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), 0);
+  EXPECT_LT(::send(caller.get(), "x", 1, MSG_NOSIGNAL), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SpareSockets, testing::Values("127.0.0.1", "::1"),
