@@ -51,9 +51,9 @@ class Turns : public testing::Test {
     provider_.refuses = true;
     output_.step(1, start_);
   }
-  void send(char name, std::uint16_t port) {
+  void send(char name, std::uint16_t port, std::size_t packet_bytes = 512) {
     const BurstPiece piece{std::as_bytes(std::span(&name, 1)), {}};
-    const Burst burst{.to = {.port = port}, .pieces = {&piece, 1}, .packet_bytes = 512};
+    const Burst burst{.to = {.port = port}, .pieces = {&piece, 1}, .packet_bytes = packet_bytes};
     EXPECT_EQ(output_.send({&burst, 1}), 1U);
   }
   void drain(std::size_t lane) {
@@ -76,6 +76,13 @@ TEST_F(Turns, NothingOvertakesOneForTheSameAddressAndOthersDoNotWait) {
   EXPECT_EQ(provider_.sent, "yxabc");
   send('d', 1);
   EXPECT_EQ(provider_.sent, "yxabcd");
+}
+
+// A carrier passes on packets of whatever size its peer has put in a bundle.
+TEST_F(Turns, FinishedPacketsMayBeNoLargerThanAHeader) {
+  send('y', 2, wire::Header::kBytes);
+  drain(2);
+  EXPECT_EQ(provider_.sent, "xy");
 }
 
 TEST_F(Turns, OneThatIsLateIsNotWaitedForAndTheCallerGoesOnAlone) {

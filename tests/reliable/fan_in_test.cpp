@@ -141,6 +141,30 @@ TEST_P(FanInTest, SegmentsThatAreDamagedOrRepeatedHarmNothing) {
   EXPECT_EQ(network.total(&Statistics::sessions_failed), 0U);
 }
 
+// Without encryption each copy counts as authentic, as a peer's fresh packets would with it.
+TEST(FanIn, ABundleThatNeverEndsHoldsNoAnswerForEver) {
+  DenseMachine network(1);
+  ASSERT_TRUE(network.warm_up());
+  Flight endless{1, 0, {}};
+  bool answered = false;
+  network.passes = [&](Flight& flight) {
+    answered |= flight.from == 0;
+    if (flight.from == 0 || !endless.bytes.empty()) return false;
+    endless.bytes.resize(wire::Segment::kOverheadBytes + flight.bytes.size());
+    wire::write_fan_in_prefix(endless.bytes.data(), {.number = 1, .count = 3});
+    wire::write_labelled(&endless.bytes[wire::kPrefixBytes], wire::Segment::kParked, flight.bytes);
+    return false;
+  };
+  network[1].send_to(0, 100);
+  network.run(1us);
+  for (int copy = 0; copy < 10'000 && !answered; ++copy) {
+    network.inject(endless);
+    network.run(1us);
+  }
+  EXPECT_EQ(network[0].received, 100U);
+  EXPECT_TRUE(answered);
+}
+
 INSTANTIATE_TEST_SUITE_P(PlainAndEncrypted, FanInTest, ::testing::Bool());
 
 }  // namespace

@@ -53,7 +53,7 @@ void OpenBundles::hold(Bundle& bundle, ActiveSession& active) {
 }
 
 void OpenBundles::end_segment(Bundle& bundle) {
-  if (bundle.last.number + 1 >= bundle.last.count) release(bundle);
+  if (bundle.last.number + 1 >= bundle.last.count || bundle.held.size() >= kMostHeld) release(bundle);
 }
 
 void OpenBundles::run(Time now) {

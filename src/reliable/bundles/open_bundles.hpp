@@ -42,6 +42,7 @@ class OpenBundles {
 
  private:
   static constexpr std::size_t kMost = 2048;
+  static constexpr std::size_t kMostHeld = 1024;  ///< The packets of one bundle, which might otherwise never end.
 
   static bool continues(const Bundle& bundle, wire::Segment::Place place) {
     return bundle.last.count == place.count && place.number != 0;

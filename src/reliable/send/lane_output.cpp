@@ -260,7 +260,8 @@ std::size_t LaneOutput::build(Lane& lane, Job& job, Time now) {
   if (job.is_spread) header.timestamp += late - late % LossDetector::kLanes;
 
   const std::size_t overhead = burst.codec.overhead_bytes(), payload = burst.route.packet_bytes - overhead;
-  const Bytes to(lane.staging.get(), burst.bytes + (burst.bytes + payload - 1) / payload * overhead);
+  const std::size_t packets = burst.bytes != 0 ? (burst.bytes + payload - 1) / payload : 0;
+  const Bytes to(lane.staging.get(), burst.bytes + packets * overhead);
   const auto next_piece = [piece = burst.pieces.begin()]() mutable { return *piece++; };
   if (!to.empty()) burst.codec.seal(to, burst.route.packet_bytes, header, burst.first_number, 0, next_piece);
   if (!job.finished.empty()) std::memcpy(to.data() + to.size(), job.finished.data(), job.finished.size());
