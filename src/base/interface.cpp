@@ -185,7 +185,8 @@ std::vector<Interface> list_interfaces() {
                           .has_carrier = (entry->ifa_flags & kLowerLayerUp) != 0,
                           .has_default_route = (address.is_ipv4() ? routes4 : routes6).contains(entry->ifa_name),
                           .netmask = entry->ifa_netmask != nullptr ? to_address(*entry->ifa_netmask) : Address{},
-                          .lasting = !passing.contains(address.ip)});
+                          .lasting = !passing.contains(address.ip),
+                          .has_neighbours = (entry->ifa_flags & (IFF_LOOPBACK | IFF_POINTOPOINT | IFF_NOARP)) == 0});
   }
   return interfaces;
 }

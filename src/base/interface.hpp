@@ -23,6 +23,7 @@ struct Interface {
   bool has_default_route = false;  ///< Whether the default route of this address's family leaves by this interface.
   Address netmask{};               ///< The bits that all addresses of its subnet have in common, with port 0.
   bool lasting = true;             ///< False for an IPv6 address that is temporary (RFC 8981) or deprecated.
+  bool has_neighbours = true;      ///< False for a tunnel, or any other link that looks no link addresses up.
 
   bool subnet_contains(const Address& other) const;
   /// Whether it is likely to lead to no other machine of a cluster: loopback, a bridge for containers or virtual

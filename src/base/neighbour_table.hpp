@@ -5,6 +5,7 @@
 // machines for 5 s at a time, and only root can mend that. See journal/stock-kernels.md.
 #pragma once
 
+#include <fstream>
 #include <optional>
 #include <span>
 
@@ -18,7 +19,10 @@ inline constexpr std::size_t kDefaultNeighbours = 1024;
 std::optional<std::size_t> most_neighbours(const Address& own);
 /// What root can do about that limit.
 std::string remedy_for_neighbours(const Address& own);
-/// Throws `Error` if the job has more than `most` other machines in the interface's subnet.
-void require_room_for_neighbours(const Interface& own, std::span<const Address> job, std::size_t most);
+/// The IPv4 neighbours to which root has given permanent entries. Those never give way, and need no further room.
+std::vector<Address> pinned_neighbours(std::istream&& table = std::ifstream("/proc/thread-self/net/arp"));
+/// Throws `Error` if the job has more than `most` other machines in the interface's subnet that need an entry.
+void require_room_for_neighbours(const Interface& own, std::span<const Address> job, std::size_t most,
+                                 std::span<const Address> pinned = pinned_neighbours());
 
 }  // namespace sennit
