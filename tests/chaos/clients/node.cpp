@@ -1,6 +1,6 @@
 // node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
-// PACE is `busy`, `sparse` (a few operations a second), `bulk` (few and large), `flood` (sends only) or `sink` (is slow
+// PACE is `busy`, `sparse` (a few operations a second), `spoke` (only to the last node), `bulk` (few and large), `flood` (sends only) or `sink` (is slow
 // to receive). With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends
 // messages that are too large for their receives, claims messages by peeks, forks, and injects a last burst as it
 // closes.
@@ -186,6 +186,7 @@ class Node {
 
   void post_operations() {
     if (pace_ == "sink" || now() < next_post_ || me_.count > (pace_ == "flood" ? 50'000 : kRows / 2)) return;
+    if (pace_ == "spoke") return post_to_hub();
     const bool flood = pace_ == "flood", sparse = pace_ == "sparse";
     next_post_ = now() + draw(kSecond / (sparse ? 4 : pace_ == "bulk" ? 20 : 100));
     for (u64 left = flood ? 40 : sparse ? 1 : 1 + draw(16), n = draw(board_.nodes); left > 0; --left) {
@@ -194,18 +195,31 @@ class Node {
       if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160U : 24U) << 20) continue;
       Row row = draw_operation(n, flood);
       if (shapes_ && row.size > 16) row.size &= ~0ULL << draw(std::bit_width(row.size));  // so that it has divisors
-      if (row.kind == kWrite) look_again(peers_[n]);
-      void* data = std::malloc(row.size);
-      Row* posted = post(row, data);
-      if (!posted) {
-        std::free(data);
-        continue;
-      }
-      if (row.kind == kWrite) peers_[n].writing = true;
-      if (row.kind == kBuffered) batch_.push_back(posted);
-      buffers_[posted] = data, most_held_ = std::max(most_held_, held_ += row.size), ++peers_[n].pending;
-      if (row.kind == kBuffered && row.size % 2 && row.size <= sennit::Limits::inject_bytes) release(*posted);
+      post_operation(row);
     }
+  }
+
+  /// All spokes post at the same moments, and mostly what fits one packet.
+  void post_to_hub() {
+    constexpr u64 kPeriod = kSecond / 50;
+    next_post_ = (now() / kPeriod + 1) * kPeriod;
+    const u64 hub = board_.nodes - 1;
+    if (peers_[hub].pending >= 64) return;
+    Row row = draw_operation(hub, false);
+    if (draw(20) != 0) row.size = std::min(row.size, 8 + draw(1000));
+    post_operation(row);
+  }
+
+  void post_operation(const Row& row) {
+    Peer& peer = peers_[row.peer];
+    if (row.kind == kWrite) look_again(peer);
+    void* data = std::malloc(row.size);
+    Row* posted = post(row, data);
+    if (!posted) return std::free(data);
+    if (row.kind == kWrite) peer.writing = true;
+    if (row.kind == kBuffered) batch_.push_back(posted);
+    buffers_[posted] = data, most_held_ = std::max(most_held_, held_ += row.size), ++peer.pending;
+    if (row.kind == kBuffered && row.size % 2 && row.size <= sennit::Limits::inject_bytes) release(*posted);
   }
 
   /// Tags 0 and 1 are for small messages, 2 for large ones, and 4 for those that are too large for their receives.

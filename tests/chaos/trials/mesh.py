@@ -467,6 +467,15 @@ def fan_in(folder: str, seed: int) -> None:
         mesh.storm(60, 3, range(20))
 
 
+def spokes(folder: str, seed: int) -> None:
+    """The same while the 18 post small operations to one hub, all at the same moments."""
+    paces = ["spoke"] * 19 + ["sparse"]
+    with Mesh(folder, seed, ("node",) * 20, paces, per_host=18, loss=[0, 1, 5][seed % 3]) as mesh:
+        counters.insist_on(mesh, "turns_parked", "packets_fanned_in")
+        mesh.later(mesh.flicker, 60)
+        mesh.storm(60, 1.5, range(20))
+
+
 def lanes(folder: str, seed: int) -> None:
     """A storm for four nodes that move megabytes by lanes. Their threads need idle cores, so run it alone."""
     settings = dict(profile="clean", loss=[0, 0, 1][seed % 3], SENNIT_ENCRYPT=str(seed % 2))
@@ -639,6 +648,7 @@ TRIALS = [
     shapes,
     bundles,
     fan_in,
+    spokes,
     lanes,
     zombies,
     held,
