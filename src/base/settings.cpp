@@ -187,7 +187,8 @@ void for_each_setting(Row row) {
   row("socket_bytes", &S::socket_bytes, Size{{4 << 10, kGiB}}, "socket buffers asked of the kernel");
   row("mtu", &S::mtu, Count{576, 65535, true}, "the largest IP packet; 0: the interface's");
   row("offload", &S::offload, Switch{}, "use segmentation and receive offload where the kernel has them");
-  row("bundles", &S::bundles, Switch{}, "send small packets for several processes of one machine, or from many of them to one receiver, in one send");
+  row("bundles", &S::bundles, Switch{},
+      "send small packets for several processes of one machine, or from many of them to one receiver, in one send");
   row("attach", &S::attach, Switch{},
       "let shm read large messages straight from the sender, where the kernel allows it");
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");

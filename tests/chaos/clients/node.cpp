@@ -1,9 +1,9 @@
 // node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
-// PACE is `busy`, `sparse` (a few operations a second), `spoke` (only to the last node), `bulk` (few and large), `flood` (sends only) or `sink` (is slow
-// to receive). With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends
-// messages that are too large for their receives, claims messages by peeks, forks, and injects a last burst as it
-// closes.
+// PACE is `busy`, `sparse` (a few operations a second), `spoke` (only to the last node), `bulk` (few and large),
+// `flood` (sends only) or `sink` (is slow to receive). With $EXTRAS it also has threads that inject and flush, reads a
+// counter between its atomics, sends messages that are too large for their receives, claims messages by peeks, forks,
+// and injects a last burst as it closes.
 #include <algorithm>
 #include <atomic>
 #include <csignal>
