@@ -31,8 +31,15 @@ void FailureDetector::watch(Peer peer) {
   if (peer != peer_at(members_.size())) return;
   const Address address = peers_.address_of(peer).value_or(Address{});
   members_.push_back({address, address == endpoint_.address() ? State::self : State::alive});
-  watches_.push_back(members_.back().state == State::alive ? endpoint_.async_watch(peer, {.outlasts_closing = true})
-                                                           : Request());
+  watches_.emplace_back();
+  listen_to(members_.size() - 1);
+}
+
+void FailureDetector::listen_to(std::size_t index) {
+  Member& member = members_[index];
+  if (member.state != State::alive) return;
+  watches_[index] = endpoint_.async_receive(peer_at(index), kTag, {&member.verdict, sizeof member.verdict},
+                                            {.outlasts_closing = true});
 }
 
 bool FailureDetector::has_failed(Peer peer) const {
@@ -72,31 +79,23 @@ std::vector<Peer> FailureDetector::poll(const std::vector<Peer>& exited) {
   return std::exchange(newly_failed_, {});
 }
 
-// A receive that stayed posted would be the oldest, and keep every message of the MPI's from the matcher's shortcut.
-void FailureDetector::read_verdicts() {
-  while (true) {
-    if (!next_verdict_) next_verdict_ = endpoint_.async_receive(kAnyPeer, kTag, bytes_of(verdict_));
-    next_verdict_->cancel();
-    if (!next_verdict_->test()) return;
-    const Completion end = std::exchange(next_verdict_, std::nullopt)->wait();
-    if (!end.status.ok()) return;
-    const auto sender = static_cast<std::size_t>(end.peer);
-    const auto named = std::ranges::find(members_, verdict_, &Member::address);
-    if (sender >= members_.size() || members_[sender].state != State::alive || named == members_.end() ||
-        (named->state != State::alive && named->state != State::suspected))
-      continue;
-    named->cause = Errc::peer_unreachable;
-    declare_failed(named - members_.begin(), State::written_off);
-  }
-}
-
 void FailureDetector::read_watches() {
-  read_verdicts();
   while (const std::optional<std::size_t> index = wait_any(watches_, Duration::zero())) {
     if (members_[*index].state != State::alive) continue;
     const Completion end = watches_[*index].wait();
-    if (!is_survivable(end.status.code())) end_mpi_job(end.describe(), end.status.code(), members_[*index].address);
-    note_failure(peer_at(*index), end.status.code());
+    const Errc cause = end.status.code();
+    if (is_survivable(cause)) {
+      note_failure(peer_at(*index), cause);
+      continue;
+    }
+    if (cause != Errc::ok) end_mpi_job(end.describe(), cause, members_[*index].address);
+    const auto named = std::ranges::find(members_, members_[*index].verdict, &Member::address);
+    if (end.size != 0 && named != members_.end() &&
+        (named->state == State::alive || named->state == State::suspected)) {
+      named->cause = Errc::peer_unreachable;
+      declare_failed(named - members_.begin(), State::written_off);
+    }
+    listen_to(*index);
   }
 }
 
@@ -133,7 +132,7 @@ void FailureDetector::call_roll() {
       if (members_[index].state == State::alive)
         endpoint_
             .async_send(peer_at(index), kTag, {&members_[suspect].address, sizeof(Address)},
-                        {.quiet = true, .copy = true, .unlimited_copy = true})
+                        {.copy = true, .unlimited_copy = true})
             .detach();
     }
     declare_failed(suspect, State::written_off);

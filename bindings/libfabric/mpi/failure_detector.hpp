@@ -3,7 +3,8 @@
 // ULFM assumes that a rank which is called failed has stopped for good. Silence does not prove that: the ranks of a
 // machine that is cut off see all the others fall silent, and both sides would finish the job. So:
 //
-// - Each rank watches every other.
+// - Each rank keeps a receive posted for every other, which makes the library watch that peer. It also takes the peer's
+//   verdict while this rank computes. A message that had no receive would be dropped if its sender crashed.
 // - A peer whose exit is proved has failed at once, and no longer counts towards a majority.
 // - A silent peer is only suspected. This rank then calls the roll, and declares its suspects failed once more than
 //   half of the ranks have answered, itself included. Half is enough with the lowest rank among them. If too few are
@@ -43,12 +44,13 @@ class FailureDetector {
   struct Member {
     Address address;
     State state = State::alive;
-    Errc cause = Errc::ok;               ///< Why it is no longer `alive`.
+    Errc cause = Errc::ok;  ///< Why it is no longer `alive`.
+    Address verdict{};      ///< The buffer of its watch: the address of a rank that it has declared failed.
     std::optional<Request> roll_call{};  ///< The empty read that it was sent, in the present roll call.
   };
 
   void note_exit(Peer peer, Errc cause);
-  void read_verdicts();
+  void listen_to(std::size_t index);
   void read_watches();
   void call_roll();
   void end_roll_call();
@@ -60,8 +62,6 @@ class FailureDetector {
   sennit::AddressVector& peers_;
   std::deque<Member> members_;    ///< By peer number.
   std::vector<Request> watches_;  ///< By peer number.
-  Address verdict_;  ///< The buffer of `next_verdict_`: the address of a rank that its sender has declared failed.
-  std::optional<Request> next_verdict_;
   std::vector<Peer> newly_failed_;
   bool has_suspects_ = false;
 };

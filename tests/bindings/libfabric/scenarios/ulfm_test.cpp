@@ -59,6 +59,21 @@ static const Scenarios kTable{
       . "$here/busy_workers.sh"
       flags="--with-ft ulfm" lose_last_host 9 h0:3,h1:3,h2:3 8 7 6
     )sh"},
+    {.name = "ulfm_verdict_outlasts_its_sender", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/mpi.sh"
+      compile orphaned_verdict
+      lab 3
+      export SENNIT_DETOURS=0 SENNIT_PEER_TIMEOUT=3s
+      logged across 90 h0,h1,h2 --with-ft ulfm --mca mpi_yield_when_idle 1 -np 3 $program &
+      control await 40 3 ^started
+      control netlab on 2 nft "table ip cut { chain in { type filter hook input priority 0;
+                                 ip saddr $(netlab addr 0) ip protocol udp drop; }; }"
+      touch cut
+      control await 30 1 'rank 0 has lost rank 2'
+      sleep 6  # Rank 1's library has then given rank 0 up, and has dropped whatever it had not delivered.
+      touch crashed
+      await 20 1 'rank 1 has lost rank 2' || fail "rank 1 still waits"
+    )sh"},
     {.name = "lost_daemon_ends_ulfm_job",
      .versions = {kOpenMpi5},
      .cores = 4,
