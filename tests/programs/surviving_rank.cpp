@@ -23,6 +23,11 @@ bool is_victim(int rank) {
 
 Peer next_of(Job& job) { return Peer((job.rank() + 1) % job.size()); }
 
+void give_up_next(Job& job) {
+  job.endpoint().receive(next_of(job), kTag + 1, {}).check();
+  job.endpoint().give_up(next_of(job));
+}
+
 /// Leaves a message with the next rank that a later epoch must not see, and then waits for ever.
 void first_epoch(Job& job) {
   const std::uint32_t epoch = job.epoch();
@@ -35,8 +40,7 @@ void first_epoch(Job& job) {
     std::raise(number_in("SIGNAL", SIGKILL));
   }
   if (job.rank() == number_in("GIVES_UP", -1)) {
-    job.endpoint().receive(next_of(job), kTag + 1, {}).check();
-    job.endpoint().give_up(next_of(job));
+    give_up_next(job);
     job.queue().next()->check();
   }
   if (job.rank() % 2 == 0) job.endpoint().receive(Peer(job.rank()), kTag + 1, {}).check();
@@ -82,6 +86,10 @@ int main() try {
           job.recover({.wait_for_replacements = timeout < 0 ? kForever : std::chrono::seconds(timeout)});
       fmt::print(stderr, "lost [{}] new [{}]\n", fmt::join(recovery.lost, " "), fmt::join(recovery.replacements, " "));
     }
+  }
+  if (std::getenv("ABANDONS_AFTER_FINISH") != nullptr) {
+    give_up_next(job);
+    job.abandon();
   }
   fmt::print("ok {} of {}\n", job.rank(), job.size());
 } catch (const std::exception& error) {

@@ -356,7 +356,7 @@ Status Survival::revocation() {
 membership::Slot Survival::last_failed_peer() {
   membership::Slot failed = membership::kNoSlot;
   // The monitors report exits. But they may find nothing wrong with a rank that an operation has given up.
-  bool explains = !monitor_.ask([this](const Membership& each) { return each.revoked() || each.epoch() != epoch_; });
+  bool explains = !is_epoch_over();
   for (Endpoint* endpoint : {&job_.control->endpoint(), &job_.endpoint}) {
     while (const std::optional<PeerEvent> event = endpoint->next_event()) {
       // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.

@@ -43,6 +43,15 @@ TEST(Survival, ARankThatEndsAnEpochOverALivePeerSaysSo) {
   EXPECT_EQ(occurrences(result, "rank 1 ends epoch 0, having lost touch with rank 2 at"), 1) << result;
 }
 
+// Python's `close` abandons the job, also after `finish`.
+TEST(Survival, ARankThatHasFinishedEndsNoEpochOverAPeer) {
+  const ShellResult result = shell(
+      "VICTIMS=0 ABANDONS_AFTER_FINISH=1 SENNIT_LOG=warn sennit run -n 3 --restart 1 --providers udp -- "
+      "surviving_rank");
+  expect_all_ok(result, 3);
+  EXPECT_EQ(occurrences(result, "ends epoch 1"), 0) << result;
+}
+
 TEST(Survival, AnOnWaitIsRefusedARecovery) {
   const ShellResult result = shell("NESTS=0 sennit run -n 2 -- surviving_rank");
   expect_all_ok(result, 2);
