@@ -19,7 +19,7 @@ A member takes the shorter time only if the whole machine is reported, and only 
 ## What it costs
 
 **A machine that is cut off cannot be told from a dead one.** So one that is cut off or frozen for 6.4 to 9 s is now written off, and was not. The simulator's judge of write-offs and that of the chaos trials
-demanded 8.5 s of every rank, and the first failed within 20 seeds. Both now accept 5.3 s if the whole machine was away. The judges of outages under 5 s are unchanged.
+demanded 8.5 s of every rank, and the first failed within 20 seeds. Both now accept 5.3 s if all of the machine's several ranks were away together, and for over 5 s in all. The judges of outages under 5 s are unchanged.
 
 **A machine with one rank gains nothing.** Only ranks answer heartbeats, so its pause looks the same. A process that answers for the machine would end that limit.
 

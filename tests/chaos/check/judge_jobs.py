@@ -7,7 +7,7 @@ import os
 from types import SimpleNamespace
 
 from check import judge_taps
-from check.verdict import NEVER, SECOND, Verdict, long_outages, overdue, separates
+from check.verdict import NEVER, SECOND, Verdict, awake, long_outages, merged, overdue, separates
 
 Event = SimpleNamespace
 
@@ -357,43 +357,57 @@ def causes(events, truth, verdict):
 
 def write_offs(events: list[Event], truth: dict, verdict: Verdict) -> None:
     """A quorum must have found the rank silent for the whole timeout. So it was paused, or was apart from at least half
-    of the other hosts that went on. A bad link is a cause only on its own host. For a fault that struck a whole host of
-    several ranks, 5.3 s take the place of the timeout."""
+    of the other hosts that went on. A bad link is a cause only on its own host. If the host had several ranks, and all
+    were silent together for over 5 s, 5.3 s take the place of the timeout."""
     logs = grouped(events, "process")
     births = {name: log[0].at for name, log in logs.items()}
+    kills = {name: fault["outer"][0] for fault in truth["faults"] if fault["kind"] == "kill" for name in fault["lives"]}
+    ends = {name: max(log[-1].at, kills.get(name, 0)) for name, log in logs.items()}
     progress, timeout = only(events, "entered", "saved", "stepped", "finished"), 8.5 * SECOND
 
-    def has_company(failure: Event) -> bool:
-        return any(
-            name != failure.process
-            and log[0].host == failure.host
-            and log[0].at < failure.at
-            and log[-1].at > births[failure.process]
-            for name, log in logs.items()
-        )
+    def absences(name: str) -> list[list[int]]:
+        pauses = [fault["outer"] for fault in truth["faults"] if fault["kind"] == "pause" and name in fault["lives"]]
+        return merged([[0, births[name]], [ends[name], NEVER], *pauses])
 
-    def fell_silent(failure: Event) -> bool:
-        of_hosts = [fault for fault in truth["faults"] if fault.get("lives") != [failure.process] or "side" in fault]
-        return was_silent(failure, truth["faults"], timeout) or (
-            has_company(failure) and was_silent(failure, of_hosts, 5.3 * SECOND)
-        )
-
-    def was_silent(failure: Event, faults: list[dict], least: float) -> bool:
-        others = {event.host for event in progress if births[event.process] + timeout < failure.at < event.at}
-        others.discard(failure.host)
-        silences = [(span, others) for span in truth["overload"]]  # Each has the hosts that did not hear the rank.
-        for fault in faults:
+    def silences(failure: Event, others: set[int], mates: list[str]) -> list[tuple[list[int], set[int]]]:
+        """When neither the rank nor any of `mates` was heard, and by which hosts."""
+        found = [(span, others) for span in truth["overload"]]
+        for fault in truth["faults"]:
             if fault["kind"] == "kill" or fault.get("harmless"):
                 continue
             if fault["kind"] in ("cut", "part"):
                 if (apart := {host for host in others if separates(fault, failure.host, host)}) or not others:
-                    silences.append((fault["outer"], apart))
-            elif failure.process in fault.get("lives", []) or failure.host in fault.get("side", []):
-                silences.append((fault["outer"], others))
-        return any(
-            2 * len({host for span, hosts in silences if start <= span[0] <= end for host in hosts}) >= len(others)
-            for start, end in long_outages([span for span, _ in silences])
-            if end - start >= least and start + 5 * SECOND < failure.at < end + 10 * SECOND
+                    found.append((fault["outer"], apart))
+            elif failure.host in fault.get("side", []):
+                found.append((fault["outer"], others))
+            elif failure.process in fault.get("lives", []):
+                spans = [fault["outer"]]
+                for mate in mates:
+                    shared = ([max(a[0], b[0]), min(a[1], b[1])] for a in spans for b in absences(mate))
+                    spans = [span for span in shared if span[0] < span[1]]
+                found += [(span, others) for span in spans]
+        return found
+
+    def fell_silent(failure: Event) -> bool:
+        others = {event.host for event in progress if births[event.process] + timeout < failure.at < event.at}
+        others.discard(failure.host)
+
+        def outages(found: list[tuple[list[int], set[int]]], least: float) -> list[list[int]]:
+            return [
+                [start, end]
+                for start, end in long_outages([span for span, _ in found])
+                if end - start >= least
+                and start + 5 * SECOND < failure.at < end + 10 * SECOND
+                and 2 * len({host for span, hosts in found if start <= span[0] <= end for host in hosts}) >= len(others)
+            ]
+
+        mates = [name for name, log in logs.items() if name != failure.process and log[0].host == failure.host]
+        of_host = silences(failure, others, mates)
+        # A rank is a member until the news of its exit is out, which takes up to a second.
+        return bool(outages(silences(failure, others, []), timeout)) or any(
+            end - start - awake(start, end, [span for span, _ in of_host]) > 5 * SECOND
+            and any(births[mate] < end and ends[mate] > start - SECOND for mate in mates)
+            for start, end in outages(of_host, 5.3 * SECOND)
         )
 
     failures = [failure for failure in only(events, "failed") if failure.code == "written_off"]

@@ -296,15 +296,38 @@ def lose_restores(record: Record) -> None:
         restore.what = "data_lost" if restore.stamp else restore.what
 
 
-def expel_for_anothers_cut(record: Record) -> None:
-    """A host that has no part in the job is cut off throughout."""
-    record.truth["faults"] = [dict(kind="cut", side=[99], way="both", above=0, inner=[0, 0], outer=[0, 2**61])]
+def expel(record: Record) -> Event:
+    """The last rank to make a call is written off, and no other."""
     record.truth["overload"] = []
     for failure in only(record.events, "failed"):
         failure.code = "revoked"
-    only(record.events, "calls")[-1].__dict__.update(what="failed", code="written_off")
     for start in only(record.events, "started"):
         start.at = 0
+    victim = only(record.events, "calls")[-1]
+    victim.what, victim.code = "failed", "written_off"
+    return victim
+
+
+def expel_for_anothers_cut(record: Record) -> None:
+    """A host that has no part in the job is cut off throughout."""
+    expel(record)
+    record.truth["faults"] = [dict(kind="cut", side=[99], way="both", above=0, inner=[0, 0], outer=[0, 2**61])]
+
+
+def expel_for_shared_pause(record: Record) -> None:
+    """For 6 s, the rank is paused with a process of another host. All of its own host run to the end."""
+    victim = expel(record)
+    span = [victim.at - 6 * SECOND, victim.at]
+    record.truth["faults"] = [dict(kind="pause", lives=[victim.process, "rank-99-1"], inner=span, outer=span)]
+    everyone = list({event.process for event in record.events})
+    record.truth["faults"].append(dict(kind="kill", lives=everyone, inner=[2**61] * 2, outer=[2**61] * 2))
+
+
+def expel_for_two_short_cuts(record: Record) -> None:
+    victim = expel(record)
+    spans = [[victim.at - ago * SECOND, victim.at - (ago - 2) * SECOND] for ago in (5.5, 2)]
+    cut = dict(kind="cut", side=[victim.host], way="both", above=0)
+    record.truth["faults"] = [cut | dict(inner=span, outer=span) for span in spans]
 
 
 JOBS = [
@@ -322,6 +345,8 @@ JOBS = [
     (46, "a save has too few copies", edit("saved", spare=0)),
     (47, "a restore has other bytes", edit("restored", parts=[[0, 0]])),
     (57, "a rank is written off while another host is cut off", expel_for_anothers_cut),
+    (57, "a rank is written off after a pause of 6 s, while its host answers", expel_for_shared_pause),
+    (57, "a rank is written off after two cuts of 2 s", expel_for_two_short_cuts),
 ]
 EXITS = [
     (34, "a mistake is blamed on a peer", edit("failed", "disagree", code="peer_closed")),
