@@ -1,8 +1,7 @@
 // Whom a member watches while a call waits for others to begin it.
 //
-// A watch costs a session, and between machines also keepalives. So the members of a large machine watch each other,
-// and only the machine as a whole is watched from outside: the sessions over the network grow with the machines, and
-// not with the ranks.
+// A member's watchers are spread over the whole group, since those of one machine or rack may all stop together. A
+// watch costs a session, so nearly all watches are mutual, and two then share one.
 #pragma once
 
 #include <vector>
@@ -11,10 +10,10 @@
 
 namespace sennit::collectives {
 
-/// By how many others at least each member is watched, if the group has so many.
+/// By how many others each member is watched, if the group has so many.
 inline constexpr std::uint32_t kWatchers = 8;
 
-/// The members that this one watches, in rising order. The next by position, round the end, is always among them.
+/// The members that this one watches. They begin with the next by position, round the end.
 std::vector<Rank> watched_members(const Hierarchy& tree, Rank member);
 
 }  // namespace sennit::collectives

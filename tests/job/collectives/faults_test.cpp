@@ -340,6 +340,24 @@ TEST(CollectivesUnderFaults, OneDeadlineCoversACallOnLargeMachinesThoughHalfOfIt
   }
 }
 
+TEST(CollectivesUnderFaults, OneDeadlineCoversACallThoughAllLargeMachinesButOneStop) {
+  constexpr Node kPerMachine = 12, kRanks = 6 * kPerMachine;
+  for (Node spared = 0; spared + 1 < kRanks / kPerMachine; ++spared) {
+    SCOPED_TRACE(testing::Message() << "machine " << spared << " runs on");
+    std::set<Node> stopped;
+    for (Node rank = 0; rank < kRanks; ++rank) {
+      if (rank / kPerMachine != spared) stopped.insert(rank);
+    }
+    expect_one_deadline(kRanks, {}, stopped, {}, kPerMachine);
+  }
+}
+
+TEST(CollectivesUnderFaults, OneDeadlineCoversACallThoughTheSilentRanksLargeMachineStops) {
+  std::set<Node> stopped;
+  for (Node rank = 48; rank < 72; ++rank) stopped.insert(rank);
+  expect_one_deadline(72, {}, stopped, {}, 24);
+}
+
 TEST(CollectivesUnderFaults, ACallThatWaitsUnderMembershipOpensNoSessionAndWantsNoLook) {
   constexpr Node kRanks = 40, kLate = 17;
   const auto sessions_with = [&](Duration delay) {

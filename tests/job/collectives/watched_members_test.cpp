@@ -3,28 +3,32 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 namespace sennit::collectives {
 namespace {
 
 struct Watches {
-  explicit Watches(const std::vector<std::uint32_t>& machine_sizes) : from_outside(machine_sizes.size()) {
+  explicit Watches(const std::vector<std::uint32_t>& machine_sizes) {
     std::vector<Rank> ranks(std::reduce(machine_sizes.begin(), machine_sizes.end()));
     std::iota(ranks.begin(), ranks.end(), 0);
     const Hierarchy tree(ranks, machine_sizes);
-    of_member.resize(ranks.size());
+    watchers.resize(ranks.size());
+    watching_machines.resize(ranks.size());
     for (const Rank rank : ranks) {
       const std::vector<Rank> watched = watched_members(tree, rank);
       EXPECT_EQ(std::ranges::count(watched, rank), 0);
       EXPECT_EQ(std::ranges::count(watched, (rank + 1) % ranks.size()), ranks.size() > 1 ? 1 : 0);
       for (const Rank other : watched) {
-        ++of_member[other];
-        if (tree.machine_of(other) != tree.machine_of(rank)) ++from_outside[tree.machine_of(other)];
+        EXPECT_TRUE(watchers[other].insert(rank).second);
+        watching_machines[other].insert(tree.machine_of(rank));
+        if (tree.machine_of(other) != tree.machine_of(rank)) network_sessions.insert(std::minmax(rank, other));
       }
     }
   }
 
-  std::vector<std::size_t> of_member, from_outside;
+  std::vector<std::set<std::uint32_t>> watchers, watching_machines;  ///< By member.
+  std::set<std::pair<Rank, Rank>> network_sessions;
 };
 
 TEST(WatchedMembers, EachMemberHasEightWatchersHoweverTheMachinesAreFilled) {
@@ -33,16 +37,16 @@ TEST(WatchedMembers, EachMemberHasEightWatchersHoweverTheMachinesAreFilled) {
     std::vector<std::uint32_t> sizes(1 + random.below(12));
     for (std::uint32_t& size : sizes) size = 1 + random.below(random.chance(0.5) ? 4 : 40);
     const Watches watches(sizes);
-    EXPECT_GE(std::ranges::min(watches.of_member), std::min<std::size_t>(kWatchers, watches.of_member.size() - 1));
-    EXPECT_TRUE(sizes.size() == 1 || std::ranges::min(watches.from_outside) != 0);
+    for (const auto& each : watches.watchers)
+      EXPECT_EQ(each.size(), std::min<std::size_t>(kWatchers, watches.watchers.size() - 1));
   }
 }
 
-TEST(WatchedMembers, WatchesOverTheNetworkGrowWithTheMachinesAndNotWithTheRanks) {
+TEST(WatchedMembers, TheWatchersOfAMemberAreOnEightMachinesAndShareTheirSessions) {
   for (const std::uint32_t size : {9, 64, 192}) {
-    const Watches watches(std::vector<std::uint32_t>(256, size));
-    EXPECT_GE(std::ranges::min(watches.from_outside), kWatchers);
-    EXPECT_LE(std::ranges::max(watches.from_outside), 2 * kWatchers);
+    const Watches watches(std::vector<std::uint32_t>(32, size));
+    for (const auto& each : watches.watching_machines) ASSERT_EQ(each.size(), kWatchers);
+    EXPECT_LE(watches.network_sessions.size(), watches.watchers.size() * (kWatchers - 1) / 2 + 32);
   }
 }
 
