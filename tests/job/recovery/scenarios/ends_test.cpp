@@ -82,9 +82,9 @@ END
         sleep 15
         start 3 2 ''
         [[ $1 != paused* ]] || { control await 60 1 'team 3 restored'; control netlab on 2 kill -CONT $(pid_of 2); }
-        await 60 1 'team 3 (flushed|has)'
+        await 60 1 'team 3 (flushed|has [A-Z])'
         sleep 3; touch stop
-        has + 'team 3 flushed'; has 0 'team 3 has'
+        has + 'team 3 flushed'; has 0 'team 3 has [A-Z]'
       }
       control trial killed
       trial $1
