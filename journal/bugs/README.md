@@ -3,6 +3,12 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Reproduced at 484db5e7
+
+| bug | state | what happened |
+|---|---|---|
+| [cut_that_turns_passes_for_overload](cut_that_turns_passes_for_overload.md) | open | A one-way cut that changed its direction was reported after 13.2 s |
+
 ## Seen at 0b719a6d
 
 | bug | state | what happened |
