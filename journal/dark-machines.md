@@ -12,6 +12,10 @@ A watching machine reports another *dark* if all of these hold:
 1. Nothing there has asked or answered for 6.4 s, less four round trips. From 4.25 s on it has been asked every 66 ms, at several ports.
 2. The questions about all its ranks have stood here for 5.3 s, on the clock that runs only while this member is awake and has a quorum.
 3. It has several ranks.
+4. The watcher has heard some other machine throughout those 6.4 s, or is a quorum by itself.
+
+The fourth was missed at first. A watcher that was cut off for 3.7 s, straight after the machine had been, then reported it dark: in netlab that ended an epoch in five of six tries on 12 machines, and in none on three.
+The clock of the questions did not stop, since a machine watches too few others to miss its quorum at once.
 
 The report is a third stage of each suspicion's counter, so it needs no field, and a refutation voids it. Every member still times the questions itself, and a quorum must still agree.
 A member takes the shorter time only if the whole machine is reported, and only if the report came well after the questions. Otherwise a machine that is back from a cut of its own could shorten a paused rank's time.

@@ -123,12 +123,15 @@ void Contacts::look_for_silence() {
   // If this process has been paused, it would take its contacts for overdue before it has read their answers.
   const bool was_paused = now_ - next_look_ > grace;
   Duration wait = patience - grace;
+  bool hears_another_machine = false;
+  std::vector<const Member*> doubted;
   for (auto& [member, contact] : contacts_) {
     const Duration silence = contact.watching ? channel_.silence_of(member.monitor) : Duration();
     const Duration left = patience - grace - silence;
     if (left > Duration::zero()) {
       if (contact.watching && membership_.news().suspicions.suspected(member.slot))
         membership_.contact_in_touch(member, channel_.last_local_proof_of(member.monitor), now_);
+      hears_another_machine |= contact.watching && contact.met && !member.shares_machine(membership_.self());
       contact.overdue_at = kNever;
       wait = std::min(wait, std::max(left, grace / 4));
       continue;
@@ -137,11 +140,13 @@ void Contacts::look_for_silence() {
     if (contact.overdue_at == kNever || was_paused) contact.overdue_at = now_ + (was_paused ? patience : grace);
     if (now_ >= contact.overdue_at) membership_.contact_overdue(member);
     if (now_ < contact.overdue_at) wait = std::min({wait, contact.overdue_at - now_, grace});
-    if (now_ < contact.overdue_at || !membership_.doubts_machine_of(member, silence)) continue;
-    membership_.machine_unheard(member, channel_.press_machine_of(member.monitor));
-    wait = std::min(wait, grace / 4);
+    if (now_ >= contact.overdue_at && membership_.doubts_machine_of(member, silence)) doubted.push_back(&member);
   }
-  next_look_ = now_ + wait;
+  // In a large job, a machine that is cut off takes long to suspect so many that it misses its quorum.
+  if (!hears_another_machine && !membership_.is_machine_a_quorum()) last_isolated_ = now_;
+  for (const Member* member : doubted)
+    membership_.machine_unheard(*member, std::min(channel_.press_machine_of(member->monitor), now_ - last_isolated_));
+  next_look_ = now_ + (doubted.empty() ? wait : std::min(wait, grace / 4));
 }
 
 Time Contacts::run(Time now) {

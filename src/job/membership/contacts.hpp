@@ -93,6 +93,8 @@ class Contacts {
   /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.
   std::uint64_t last_words_ = 0, flooded_ = 0;
   Time now_{}, next_flood_{}, next_flood_of_spares_{}, next_look_{};
+  /// When this machine last seemed cut off from all others. Another's silence before that may have been our own.
+  Time last_isolated_{};
   bool all_told_ = false, missed_one_ = false;
 };
 

@@ -442,6 +442,10 @@ bool Membership::doubts_machine_of(const Member& contact, Duration silence) cons
          !company_of(contact.slot).empty();
 }
 
+bool Membership::is_machine_a_quorum() const {
+  return standing_ == Standing::member && !finished() && is_quorum(*view_, overlay_->local() & members_);
+}
+
 // The silence is that after which this member would have asked the questions itself, and have seen them stand.
 void Membership::machine_unheard(const Member& contact, Duration silence) {
   if (silence < peer_timeout_ / 8 + silences_.dark_timeout() || followed_ != news_.suspicions) return;

@@ -104,6 +104,8 @@ class Membership {
   bool doubts_machine_of(const Member& contact, Duration silence) const;
   /// Call, while it does, with the time for which nothing on that machine has answered.
   void machine_unheard(const Member& contact, Duration silence);
+  /// Whether the members on this one's machine could go on by themselves.
+  bool is_machine_a_quorum() const;
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
   /// The member on this machine that this candidate is to replace, if its last words are not yet known; or null.
   const Member* unheard_predecessor() const;

@@ -182,14 +182,18 @@ class LargeRecovery {
   }
 
   void suffer_outage(Figures& figures) {
-    const Time begin = world_.now(), end = begin + options_.outage;
-    for (const Slot slot : first_victims()) {
-      if (slot % per_host_ != 0) continue;
-      const Node node = node_of(slot, slot / per_host_);
-      world_.network.network_faults().add_cut({Cut::kAnyone, node, begin, end, 0, per_host_});
-      world_.network.network_faults().add_cut({node, Cut::kAnyone, begin, end, 0, per_host_});
+    const auto cut = [&](std::uint32_t host, Time begin) {
+      const Node node = node_of(0, host);
+      world_.network.network_faults().add_cut({Cut::kAnyone, node, begin, begin + options_.outage, 0, per_host_});
+      world_.network.network_faults().add_cut({node, Cut::kAnyone, begin, begin + options_.outage, 0, per_host_});
+    };
+    const std::set<Slot> victims = first_victims();
+    for (const Slot slot : victims) {
+      if (slot % per_host_ == 0) cut(slot / per_host_, world_.now());
     }
-    world_.scheduler.run_for(options_.outage + process_.library.settings.peer_timeout);
+    const Duration delay = options_.then_neighbour ? options_.outage : Duration::zero();
+    if (options_.then_neighbour) cut((*victims.begin() / per_host_ + hosts_ - 1) % hosts_, world_.now() + delay);
+    world_.scheduler.run_for(delay + options_.outage + process_.library.settings.peer_timeout);
     const auto is_revoked = [](const auto& rank) { return rank->membership.revoked(); };
     figures.expect("epochs_ended", std::max<double>(halts_, std::ranges::any_of(ranks_, is_revoked)), 0);
   }

@@ -16,6 +16,7 @@ struct RecoveryScenario {
   bool single_packets = false;      ///< Whether the sockets send no bursts, which saves most of the address space.
   Duration calm = std::chrono::seconds(5);  ///< For how long the job runs before the loss.
   Duration outage{};  ///< If not 0, nothing is lost: those machines are cut off for so long, which must end no epoch.
+  bool then_neighbour = false;  ///< The machine before the first of them is then cut off for as long.
   Duration limit = std::chrono::seconds(40);
 };
 

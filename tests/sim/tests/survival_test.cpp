@@ -162,6 +162,19 @@ TEST(LargeRecovery, AMachinesOutageOfNearlyFiveSecondsEndsNoEpochUnderHeavyLoss)
   }
 }
 
+// The second machine hears nothing of the first for as long as of a dark one, and for less than the peer timeout.
+TEST(LargeRecovery, OutagesOfAMachineAndThenOfItsWatcherEndNoEpoch) {
+  using std::chrono::milliseconds;
+  for (std::uint32_t seed = 1; seed <= 12; ++seed) {
+    const Figures figures = run_recovery({.topology = {.nodes_per_host = 2}, .seed = seed},
+                                         {.ranks = 6 * seed,
+                                          .calm = milliseconds(4000 + 57 * seed),
+                                          .outage = milliseconds(seed % 2 == 0 ? 3400 : 3700),
+                                          .then_neighbour = true});
+    EXPECT_TRUE(figures.all_right()) << "seed " << seed;
+  }
+}
+
 TEST(Survival, SeedsThatOnceFailedPass) {
   expect_clean_seeds(run_survival, {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857});
 }
