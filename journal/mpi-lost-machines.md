@@ -23,6 +23,8 @@ MPICH's ranks close and exit, and the command then misses their witnesses' signs
 ## Wrong guesses
 
 - The first version ended a sound job when only the path between the command's machine and one other was cut. The ranks took a detour, but no relay would forward to the command, which none had listed. A relay now forwards to its open sessions too.
+- The kernel was first asked only in the second half of a rank's silence, which is shorter than an outage may be. So a cut of 4.7 s ended a job with a paused rank. It is now asked after the first quarter.
+  The price is that a machine which is lost between its kernel's answer and its rank's is named one timeout later. That needs a live rank to be silent for 2.1 s.
 - The first reads of that region all failed, since an access under a chosen key needs the peer's identity.
 
 ## What is left

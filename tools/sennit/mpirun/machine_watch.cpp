@@ -110,7 +110,8 @@ void MachineWatch::look_at(Machine& machine, Roster& roster) {
       machine.has_ever_answered = true;
       machine.kernel_has_answered = false;
     }
-    return listen_for_kernel(machine, silence > settings_.peer_timeout / 2);
+    // The rest of the timeout must outlast an outage, which may come while the rank is paused.
+    return listen_for_kernel(machine, silence > settings_.peer_timeout / 4);
   }
   const Errc cause = machine.watch->wait().status.code();
   machine.watch.reset();

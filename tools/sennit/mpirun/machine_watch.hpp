@@ -42,7 +42,7 @@ class MachineWatch {
     Duration silence{};    ///< That of the watched rank, at the last look.
     FileDescriptor knock;  ///< A TCP connection that is being made. The kernel accepts it, or else refuses it.
     Time knocked_at{};
-    bool kernel_has_answered = false;  ///< During the second half of that silence.
+    bool kernel_has_answered = false;  ///< After the first quarter of that silence.
     int knocks_to_meet = 4;
   };
   struct Link {

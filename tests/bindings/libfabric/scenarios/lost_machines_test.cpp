@@ -5,13 +5,14 @@ namespace sennit::test {
 
 static const Scenarios kTable{
     {.name = "mpi_farm_outlasts_lost_worker",
-     .cases = {"cut", "pause", "detour", "longer_timeout"},
+     .cases = {"cut", "pause", "outage_in_pause", "detour", "longer_timeout"},
      .versions = {kDebian, kOpenMpi5},
      .script = R"sh(
       . "$here/mpi.sh"
       compile shots
       lab 3
       [[ $1 != longer_timeout ]] || flags="-x SENNIT_PEER_TIMEOUT=60s"
+      [[ $1 != outage_in_pause ]] || flags="-x SENNIT_PEER_TIMEOUT=20s"
       logged across 75 h0,h1,h2 --mca mpi_yield_when_idle 1 $flags -np 3 $program &
       control await 30 1 '^got shot 1'
       sleep 0.7 # The workers are amid their next shots.
@@ -23,6 +24,10 @@ static const Scenarios kTable{
           is $? 1
           exit ;;
         pause) id=$(netlab on 2 pgrep -x shots); control netlab on 2 kill -STOP $id; sleep 13; netlab on 2 kill -CONT $id ;;
+        outage_in_pause)
+          id=$(netlab on 2 pgrep -x shots); control netlab on 2 kill -STOP $id
+          sleep 8; netlab cut 2; sleep 13; netlab heal
+          netlab on 2 kill -CONT $id ;;
         detour) netlab cut 0 2; sleep 13; netlab heal ;;
         longer_timeout) netlab cut 2; sleep 13; netlab heal ;;
       esac
