@@ -36,6 +36,20 @@ The script is one line, and the logic is a command, `sennit batch`, since a scri
 Each rank saves its own sum together with marks for the shots in it, so a part that is inherited or restored can count no shot twice. Only the marks are reduced in a round, and the image once.
 A round is a time and not a number of shots, so that uneven shots cost at most one shot's wait. farm.cpp needs no rounds, but is four times as long.
 
+## A trial by the manual
+
+A model that had read only the manual submitted the farm as an ordinary user, on four nodes of two tasks. A crash, a lost node, a lost batch host and a real time limit each gave the right image and record.
+With the source it then found these, which are fixed.
+
+| case | before | now |
+|---|---|---|
+| A team waits without end for a rank that has failed for good. | RUNNING, since the other teams' tasks counted as replacements | FAILED |
+| A rank is killed inside `finish`, after the others have agreed. | FAILED, and the others were killed as they wrote the result, with a false reason | requeued, then COMPLETED |
+| The user's shell has `SQUEUE_FORMAT` and filters for `squeue`. | FAILED 75 on notice | requeued |
+| A job of an array, or a requeued one, has submitted this one. | It took that job's number or count for its own, and was FAILED. | requeued |
+
+COMPLETED would be wrong in the second case, since nobody knows what the dead rank had left to do.
+
 ## Wrong guesses, and what is left
 
 - Three trials ended as FAILED without output in their second run. The test had released the job within the second of its requeue, and Slurm's nodes then refuse it as revoked.

@@ -48,8 +48,8 @@ class RankRecord {
   /// Notes that the job is over with all its work done.
   void note_finish();
   bool has_finished() const;
-  /// Notes how many ranks the job cannot do without: all that it has, while a member waits without end for replacements
-  /// and once it has finished. At other times, and for a spare, that is 0.
+  /// Notes how many ranks the job cannot do without: all that it has, in all teams, while a member waits without end
+  /// for replacements and once it has finished. At other times, and for a spare, that is 0.
   void note_needed_ranks(std::uint32_t count);
   std::uint32_t needed_ranks() const;
   /// Notes that the rank is leaving its job without having heard of a failure, so that others may fail because of it.

@@ -593,8 +593,10 @@ void Survival::conclude_leaving() {
 std::optional<Error> Survival::note_end() {
   if (!has_left_) disk_.check_at_end();
   const std::shared_ptr<const View> view = monitor_.ask(&Membership::view);
+  std::optional<Error> loss = note_job_end(job_.record, view->ending);
+  // Before the end is noted, this count would say that the rank waits for replacements.
   job_.record.note_needed_ranks(has_left_ ? 0 : static_cast<std::uint32_t>(view->members.size()));
-  return note_job_end(job_.record, view->ending);
+  return loss;
 }
 
 // One line for the job, and at `info` one for each rank.
@@ -656,6 +658,19 @@ bool Survival::follow_notice() {
   return step != Step::wait;
 }
 
+// Those that are suspected do not count, since their teams may go on without them.
+std::uint32_t Survival::ranks_of_other_teams() {
+  if (!view_->has_teams()) return 0;
+  return monitor_.ask([this](const Membership& membership) {
+    const membership::Roster& roster = membership.view()->roster;
+    const membership::SlotSet suspected = membership.news().suspicions.suspected();
+    const auto counts = [&, own = roster.team_of(slot_)](const membership::Seat& seat) {
+      return own != nullptr && seat.team != own->number && seat.is_vacant == 0 && !suspected.contains(seat.slot);
+    };
+    return static_cast<std::uint32_t>(std::ranges::count_if(roster.seats, counts));
+  });
+}
+
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const auto wish_for = [this](Wish wish) {
     const membership::SavedNames saved = job_.ledger->saved();
@@ -674,9 +689,9 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
                         ? deadline_after(*called_, options.wait_for_replacements)
                         : kNever;
   const bool needs_all = options.wait_for_replacements == kForever && deadline == kNever && !is_leaving_;
-  job_.record.note_needed_ranks(needs_all ? job_.size : 0);
   // Notice comes by a signal, which wakes nobody.
   while (!wait(over, std::min({deadline, shrinks_at, now() + kOnWaitPeriod}), {})) {
+    job_.record.note_needed_ranks(needs_all ? job_.size + ranks_of_other_teams() : 0);
     const bool is_hurried = follow_notice();
     if (shrinks_at != kNever && (is_hurried || now() >= shrinks_at)) {
       wish_for(Wish::replace_some);

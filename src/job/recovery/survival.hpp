@@ -93,6 +93,7 @@ class Survival {
   /// Waits until the members have agreed on the next epoch, or on this rank's leaving. Returns false if the deadline
   /// comes first, as `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
+  std::uint32_t ranks_of_other_teams();
   /// For a rank that has left on notice: sets its exit status, and throws if its leaving has lost anything.
   void conclude_leaving();
   void wish_to_finish();

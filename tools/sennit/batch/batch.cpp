@@ -127,11 +127,12 @@ int run_mpi(const BatchOptions& options) {
 }
 
 int run_batch(const BatchOptions& options) {
-  const SlurmJob job;
+  SlurmJob job;
   struct sigaction action{};
   action.sa_flags = SA_RESTART;
   action.sa_handler = [](int) { has_notice = 1; };
   sigaction(SIGTERM, &action, nullptr);
+  job.drop_inherited_requeues();
   if (job.requeues() != 0) {
     tell(fmt::format("this is run {} of the job, which has been requeued", job.requeues() + 1));
     withdraw_words_for_first_run();

@@ -23,8 +23,9 @@ int run_task(std::vector<std::string> command, int restarts) {
   const bootstrap::RankRecord record(bootstrap::RankRecord::location(records, 0));
   std::uint32_t needs = 0;
   const auto announce_needs = [&] {
-    if (const std::uint32_t count = record.needed_ranks(); std::exchange(needs, count) != count)
-      announce("needs", std::to_string(count));
+    std::uint32_t count = record.needed_ranks();
+    if (record.has_ended()) count = 0;  // The rank waits for nobody, and may be writing the result.
+    if (std::exchange(needs, count) != count) announce("needs", std::to_string(count));
   };
   const auto size = static_cast<int>(step.size);
   int status = 1;

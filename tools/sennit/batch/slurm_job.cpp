@@ -23,8 +23,21 @@ int number_from_slurm(const char* variable) {
   return number;
 }
 
+/// The variables by which a user gives these commands other formats, filters or clusters.
+std::vector<std::string> users_defaults() {
+  std::vector<std::string> names;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string_view variable = *each;
+    for (const char* start : {"SQUEUE_", "SCANCEL_", "SCONTROL_", "SLURM_CLUSTERS="})
+      if (variable.starts_with(start)) names.emplace_back(variable.substr(0, variable.find('=')));
+  }
+  return names;
+}
+
 /// Nothing if the command fails. Slurm's commands have timeouts of their own.
 std::optional<std::string> output_of(std::vector<std::string> words) {
+  for (const std::string& name : users_defaults()) words.insert(words.begin(), "--unset=" + name);
+  words.insert(words.begin(), "env");
   Pipe output = Pipe::open();
   Child command(std::move(words), {.output = output.writing.get()}, kWhereSlurmIs);
   output.writing = {};
@@ -35,11 +48,12 @@ std::optional<std::string> output_of(std::vector<std::string> words) {
   return command.wait() == 0 ? std::optional(text) : std::nullopt;
 }
 
-/// The last job of an array has the array's number, by which Slurm's commands would take all of its jobs.
+/// The last job of an array has the array's number, by which Slurm's commands would take all of its jobs. Any other
+/// array may be that of the job which has submitted this one.
 std::string id_of_job() {
-  const int array = number_from_slurm("SLURM_ARRAY_JOB_ID");
-  if (array != 0) return fmt::format("{}_{}", array, number_from_slurm("SLURM_ARRAY_TASK_ID"));
-  return std::to_string(number_from_slurm("SLURM_JOB_ID"));
+  const int job = number_from_slurm("SLURM_JOB_ID");
+  if (job == 0 || job != number_from_slurm("SLURM_ARRAY_JOB_ID")) return std::to_string(job);
+  return fmt::format("{}_{}", job, number_from_slurm("SLURM_ARRAY_TASK_ID"));
 }
 
 }  // namespace
@@ -50,6 +64,14 @@ SlurmJob::SlurmJob()
       first_nodes_(number_from_slurm("SLURM_JOB_NUM_NODES")) {
   if (id_ == "0" || first_nodes_ == 0)
     throw Error(Errc::bad_setting, "this is no job of Slurm: put `exec sennit batch` into a script for sbatch");
+}
+
+void SlurmJob::drop_inherited_requeues() {
+  if (requeues_ == 0) return;
+  const auto line = output_of({"squeue", "--noheader", "--states=all", "--jobs", id_, "--Format=RestartCnt:0"});
+  if (int count = 0; !(std::istringstream(line.value_or("")) >> count) || count != 0) return;
+  requeues_ = 0;
+  unsetenv("SLURM_RESTART_COUNT");
 }
 
 Duration SlurmJob::time_between_looks() const {

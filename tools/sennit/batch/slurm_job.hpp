@@ -23,6 +23,9 @@ class SlurmJob {
   /// Throws `Error` outside a job.
   SlurmJob();
 
+  /// In a first run Slurm leaves `SLURM_RESTART_COUNT` as it was in the job that has submitted this one. This unsets
+  /// it.
+  void drop_inherited_requeues();
   /// How often the job has been requeued.
   int requeues() const { return requeues_; }
   /// How many nodes this run began with.

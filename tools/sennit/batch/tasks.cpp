@@ -62,6 +62,9 @@ std::optional<int> Tasks::status() const {
   if (members != 0 && ended_well == members) return 0;
   if (!is_closed_ && (size_ == 0 || running() != 0) && !is_stuck()) return std::nullopt;
   if (late_failure) return late_failure;
+  // A member has died inside `finish`, too late for the others to recover. Only another run can do what it had left to
+  // do.
+  if (members != 0 && first_failure_) return kExitRunAgain;
   return is_saved ? kExitRunAgain : first_failure_.value_or(1);
 }
 

@@ -4,7 +4,7 @@
 // Each task keeps one rank going, and announces these on its standard error:
 //
 //     started TASK TASKS NODE
-//     needs TASK COUNT                     `RankRecord::needed_ranks` has changed
+//     needs TASK COUNT                     `RankRecord::needed_ranks` has changed; 0 once the job is over
 //     ended TASK STATUS FINISHED COUNT     its rank is not restarted again; FINISHED is 1 if the job had finished
 #pragma once
 

@@ -5,7 +5,8 @@ namespace sennit::test {
 
 static const Scenarios kTable{
     {.name = "farm_is_completed_after_fault",
-     .cases = {"crash", "lost_node", "lost_batch_host", "time_limit", "notice_to_steps", "most_nodes_lost"},
+     .cases = {"crash", "lost_node", "lost_batch_host", "time_limit", "notice_to_steps", "inherited_variables",
+               "most_nodes_lost"},
      .script = R"sh(
       . "$here/slurm.sh"
       cluster 4
@@ -35,6 +36,11 @@ static const Scenarios kTable{
           start_farm 100 --nodes 3
           control slurm scancel --signal TERM 1
           ends COMPLETED 1 ;;
+        inherited_variables) # From the user's shell, and from a job that has submitted this one.
+          SQUEUE_FORMAT=%j SQUEUE_PARTITION=other SLURM_RESTART_COUNT=2 SLURM_ARRAY_JOB_ID=7 SLURM_ARRAY_TASK_ID=1 \
+            start_farm 100 --nodes 3
+          control slurm scancel --batch --signal TERM 1
+          ends COMPLETED 1 ;;
         most_nodes_lost)
           start_farm 200 --nodes 1-3 --ntasks-per-node 2
           lose 2; lose 3
@@ -61,8 +67,8 @@ static const Scenarios kTable{
       has 1 '^0 of'
     )sh"},
     {.name = "record_is_true_of_program",
-     .cases = {"fails_at_once", "fails_for_ever", "is_awaited_in_vain", "is_done_without", "fails_after_finish",
-               "has_late_notice"},
+     .cases = {"fails_at_once", "fails_for_ever", "is_awaited_in_vain", "is_awaited_by_team", "is_done_without",
+               "fails_after_finish", "has_late_notice", "dies_inside_finish"},
      .script = R"sh(
       . "$here/slurm.sh"
       needs "the Python package" "$python" -c 'import sennit'
@@ -70,6 +76,7 @@ static const Scenarios kTable{
       SENNIT_MAY_START_FRESH=1 submit --nodes 3 -- --restart 1 "$python" "$here/endings.py" $1
       case $1 in
         is_done_without | has_late_notice) ends COMPLETED 0 ;;
+        dies_inside_finish) ends COMPLETED 1; has 0 'waits for replacements'; has 5 '^result' ;;
         *) ends FAILED 0; has 1 'the job has failed with status [13]' ;;
       esac
     )sh"},
