@@ -63,7 +63,7 @@ struct SENNIT_API Settings {
   std::size_t unlisted_peers = 1 << 18;
   /// The most sends that an endpoint holds at once. It holds as many reads, writes and atomics besides.
   std::size_t send_queue = 32768;
-  std::size_t receive_queue = 32768;    ///< The most receives that may be posted at once.
+  std::size_t receive_queue = 32768;    ///< The most receives that may be posted, besides one for each peer.
   std::size_t eager_bytes = 256 << 10;  ///< The most bytes of a message that may travel before it is matched.
   /// The most payload bytes that are kept of messages that came before their receives.
   std::size_t unexpected_bytes = 6 << 20;

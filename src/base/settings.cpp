@@ -177,7 +177,8 @@ void for_each_setting(Row row) {
   row("unlisted_peers", &S::unlisted_peers, Count{0, 1 << 23}, "addresses that may call before they are inserted");
   row("send_queue", &S::send_queue, Count{1, Limits::queue_depth},
       "sends held at once; also, apart from them, reads, writes and atomics");
-  row("receive_queue", &S::receive_queue, Count{1, Limits::queue_depth}, "posted receives");
+  row("receive_queue", &S::receive_queue, Count{1, Limits::queue_depth},
+      "posted receives, besides one for each peer that no other names");
   row("eager_bytes", &S::eager_bytes, Size{{0, kGiB}}, "how much of a message may travel before it is matched");
   row("unexpected_bytes", &S::unexpected_bytes, Size{{0, 1024 * kGiB}},
       "payload kept of messages that came before receives");

@@ -55,8 +55,10 @@ Duration Pace::retry_gap(const RemoteMachine& machine, bool urgent) const {
 
 bool Pace::is_crowd(std::size_t peers) const { return kSlowestKeepaliveGap * peers > timeout_ / 2; }
 
+Duration Pace::round_of_spot_checks(std::size_t sessions) { return kKeepaliveGapPerMachine * sessions; }
+
 Pace::Admission Pace::admit_keepalive(const Address& peer, const Request& request, Time now) {
-  const auto [need, urgent, waited, queueing_delay] = request;
+  const auto [need, urgent, waited, queueing_delay, yields] = request;
   RemoteMachine& machine = state_.machine_at(peer, now);
   const bool is_spot_check = need == Need::spot_check;
   const std::uint32_t crowd = peer.ip != own_.ip ? crowd_of(machine) : 1;
@@ -79,7 +81,8 @@ Pace::Admission Pace::admit_keepalive(const Address& peer, const Request& reques
   const auto takes = [&](SharedTime& limit, Duration every) {
     return limit.take_turn(every, now + early, interval() + early);
   };
-  const bool admitted = takes(turn, gap) && (!is_spot_check || takes(state_.spot_turn, kKeepaliveGapPerMachine));
+  const bool admitted =
+      !yields && takes(turn, gap) && (!is_spot_check || takes(state_.spot_turn, kKeepaliveGapPerMachine));
   return {admitted, is_spot_check ? interval() : std::clamp(gap, fastest(), interval()), 2 * gap_for_loss(machine)};
 }
 

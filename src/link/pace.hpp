@@ -36,6 +36,7 @@ class Pace {
     bool urgent = false;
     Duration waited{};  ///< Since the session last asked, or was answered. Those that have waited longer go first.
     Duration queueing_delay{};  ///< What the sessions have seen, perhaps before any heartbeat has.
+    bool yields = false;        ///< It is refused, and takes nobody's turn.
   };
 
   struct Admission {
@@ -54,6 +55,8 @@ class Pace {
   Duration fastest() const { return timeout_ / 128; }
   /// Whether so many peers are more than a process that is behind can answer in the time that an outage leaves.
   bool is_crowd(std::size_t peers) const;
+  /// The least time in which a machine can check so many idle sessions.
+  static Duration round_of_spot_checks(std::size_t sessions);
   /// Lengthens a gap if the heartbeats wait in a queue, which shows that one of the machines is sent too much.
   Duration paced(Duration gap, const RemoteMachine& machine) const;
   bool is_overloaded(const RemoteMachine& machine) const;

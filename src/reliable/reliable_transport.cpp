@@ -354,8 +354,8 @@ class ReliableTransport final : public Transport {
   Handshake handshake_{options_,  client_,        peers_,   sessions_, active_sessions_, hellos_,     teardown_,
                        liveness_, proof_of_life_, network_, jitter_,   paths_,           ready_list_, statistics_};
   ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, link_, packet_builder_, statistics_};
-  Keepalive keepalive_{client_,        sessions_, active_sessions_, liveness_,    link_,       pacer_,     network_,
-                       proof_of_life_, paths_,    hellos_,          exit_proofs_, ready_list_, statistics_};
+  Keepalive keepalive_{client_,        sessions_, active_sessions_, liveness_,    link_,   pacer_,      network_,
+                       proof_of_life_, paths_,    hellos_,          exit_proofs_, grants_, ready_list_, statistics_};
   GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
   SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,
                           close_,  liveness_, ready_list_,      statistics_};

@@ -97,6 +97,7 @@ class Liveness {
     const std::uint32_t* proof = proofs_.find(peer);
     return proof != nullptr && *proof != kUnwatched;
   }
+  std::size_t watched() const { return watched_; }
   /// Starts to watch the peer, counting its silence from `now`, unless it is watched already.
   void watch(PeerIndex peer, Time now);
   /// Counts a watched peer's silence from `then`, unless a later proof is known.

@@ -158,6 +158,19 @@ TEST_F(Backpressure, AFullReceiveQueueStillAllowsPeeks) {
   ASSERT_OK(a()->peek(kB, 2, PeekAction::look, {}));
 }
 
+TEST_F(Backpressure, AFullReceiveQueueStillAllowsOneReceiveForEachOtherPeer) {
+  settings.receive_queue = 1;
+  ASSERT_OK(a()->receive(kB, 1, got, {.context = context(1)}));
+  ASSERT_OK(a()->receive(kC, 1, got, {.context = context(2)}));
+  for (const PeerIndex from : {kB, kC, kAnySource}) EXPECT_EQ(a()->receive(from, 1, got, {}), Errc::try_again);
+
+  // It takes no place in the queue, and leaves none behind.
+  ASSERT_TRUE(a()->cancel(context(1)));
+  ASSERT_OK(a()->receive(kAnySource, 1, got, {}));
+  ASSERT_TRUE(a()->cancel(context(2)));
+  EXPECT_EQ(a()->receive(kAnySource, 1, got, {}), Errc::try_again);
+}
+
 TEST(Footprint, AnUnusedMessengerIsSmallAndAnIdlePeerCostsEightBytes) {
   constexpr std::uint32_t kPeers = 100000;
   Node node({}, kPeers);

@@ -27,6 +27,7 @@ struct Receive {
   bool accepting = true;
   bool disowned = false;  ///< Whether the application's buffer has gone. See `Disowning`.
   bool outlasts_closing = false;
+  bool beyond_limit = false;  ///< Whether it was admitted to a full queue as its peer's only one, and takes no place.
   Role role = Role::receive;
   Buffer buffer;
   void* context = nullptr;

@@ -44,11 +44,14 @@ Receives::Receives(PeerStates& peer_states, BufferPool& buffers, Completions& co
       limit_(settings.receive_queue),
       first_claim_(new_range_of_claims()) {}
 
-Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
+Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, std::optional<PeerIndex> queued_for,
+                     Receive*& admitted) {
   if (completions_.closing()) return Errc::closed;
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
   if (has_impossible_piece(buffer.pieces())) return Errc::invalid_argument;
-  if (slab_.lent() >= limit_ && (queued || slab_.lent() - limit_ >= kReserve)) {
+  const std::size_t places = slab_.lent() - beyond_limit_;
+  const bool is_full = places >= limit_ && (queued_for || places - limit_ >= kReserve);
+  if (is_full && !has_none_for(queued_for.value_or(kAnySource))) {
     ++statistics_.posts_backpressured;
     return Errc::try_again;
   }
@@ -59,6 +62,8 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
     slab_.give_back(*receive);
     return Errc::out_of_resources;
   }
+  receive->beyond_limit = is_full;
+  beyond_limit_ += is_full;
   receive->quiet = options.quiet;
   receive->outlasts_closing = options.outlasts_closing;
   receive->accepting = true;
@@ -74,6 +79,12 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
   receive->ending = Errc::ok;
   admitted = receive;
   return Errc::ok;
+}
+
+bool Receives::has_none_for(PeerIndex peer) const {
+  return peer != kAnySource && !peer_states_.inspect(peer, [](const PeerState& peer_state) {
+    return !peer_state.posted.empty() || !peer_state.watches.empty() || !peer_state.deliveries.empty();
+  });
 }
 
 bool Receives::post(Receive& receive) {
@@ -100,7 +111,7 @@ bool Receives::post(Receive& receive) {
 Status Receives::watch(PeerIndex peer, const ReceiveOptions& options) {
   if (peer == kAnySource) return Errc::invalid_argument;
   Receive* watch = nullptr;
-  if (const Errc refusal = admit(Role::watch, {}, options, true, watch); refusal != Errc::ok) return refusal;
+  if (const Errc refusal = admit(Role::watch, {}, options, peer, watch); refusal != Errc::ok) return refusal;
   watch->pattern = {.source = peer};
   post(*watch);
   return {};
@@ -141,8 +152,7 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
   completion.claim = place_of(message);
   completions_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
   completions_.report(completion, peer_state.peer, receive.counter, receive.quiet);
-  buffers_.release(receive.buffer);
-  slab_.give_back(receive);
+  give_back(receive);
 }
 
 void Receives::fail(Receive& receive, Errc reason) {
@@ -210,6 +220,11 @@ void Receives::retire(Receive& receive) {
     completions_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);
     completions_.report(completion, receive.pattern.source, receive.counter, false);
   }
+  give_back(receive);
+}
+
+inline void Receives::give_back(Receive& receive) {
+  beyond_limit_ -= receive.beyond_limit;
   buffers_.release(receive.buffer);
   slab_.give_back(receive);
 }

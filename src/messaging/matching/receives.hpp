@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "messaging/completions.hpp"
 #include "messaging/matching/context_index.hpp"
@@ -29,9 +30,10 @@ class Receives {
   /// Admits receives for as long as there are ids and memory for them.
   void lift_limit() { limit_ = SIZE_MAX; }
 
-  /// Allocates a receive, which has no pattern and is not posted yet. If `queued` is false it may use the reserve
-  /// beyond a full queue.
-  Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);
+  /// Allocates a receive, which has no pattern and is not posted yet. `queued_for` is the peer that it will wait for,
+  /// or `kAnySource`. Without one it may use the reserve beyond a full queue.
+  Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, std::optional<PeerIndex> queued_for,
+             Receive*& admitted);
   /// Adds the receive to those that wait for a message. Returns false if it had to be failed for lack of memory.
   bool post(Receive& receive);
   /// Admits and posts a watch, which ends as an unmatched receive from that peer would.
@@ -73,8 +75,12 @@ class Receives {
   /// How many peeks, discards and receives of claimed messages are accepted beyond a full receive queue.
   static constexpr std::size_t kReserve = 1024;
 
+  /// Whether no receive or watch names the peer, or is being filled by it. One is then admitted however full the queue
+  /// is, since its message would otherwise come early, which takes more memory and more packets.
+  [[gnu::noinline]] bool has_none_for(PeerIndex peer) const;
   void stop_accepting(Receive& receive);
   void retire(Receive& receive);
+  void give_back(Receive& receive);
 
   PeerStates& peer_states_;
   BufferPool& buffers_;
@@ -84,6 +90,7 @@ class Receives {
   Slab<Receive> slab_;
   PostedReceives posted_;
   std::size_t limit_;
+  std::size_t beyond_limit_ = 0;  ///< How many receives are `beyond_limit`.
   std::size_t posted_peeks_ = 0;
   const Claim first_claim_;
   std::uint64_t next_claim_ = static_cast<std::uint64_t>(first_claim_);

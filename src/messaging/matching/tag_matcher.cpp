@@ -20,7 +20,7 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
   const bool multi = options.multi_min_free.has_value();
   if (multi && (!options.untagged || buffer.pieces().size() != 1 || buffer.strides())) return Errc::invalid_argument;
   Receive* receive = nullptr;
-  const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
+  const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, from, receive);
   if (refusal != Errc::ok) return refusal;
   receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
   if (!returned_.empty() && fill_from_returned(*receive)) return {};
@@ -59,7 +59,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
                     : action == PeekAction::claim ? Role::peek_claim
                                                   : Role::peek_discard;
   Receive* peek = nullptr;
-  if (const Errc refusal = receives_.admit(role, {}, options, false, peek); refusal != Errc::ok) {
+  if (const Errc refusal = receives_.admit(role, {}, options, std::nullopt, peek); refusal != Errc::ok) {
     return refusal;
   }
   peek->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
@@ -81,7 +81,7 @@ Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, con
   UnexpectedMessage* unexpected = unexpected_.find_claimed(claim);
   if ((unexpected == nullptr && !returned_.is_claimed(claim)) || options.multi_min_free) return Errc::invalid_argument;
   Receive* receive = nullptr;
-  const Errc refusal = receives_.admit(role, buffer, options, false, receive);
+  const Errc refusal = receives_.admit(role, buffer, options, std::nullopt, receive);
   if (refusal != Errc::ok) return refusal;
   if (unexpected == nullptr) {
     returned_.give_claimed(*receive, claim);

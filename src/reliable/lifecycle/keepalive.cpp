@@ -83,6 +83,12 @@ bool Keepalive::seems_gone(PeerIndex peer, Time now) const {
   return successor && now - successor->alive_at < liveness_.silence(peer, now);
 }
 
+// The peer's packet is likely to be among those that wait, and a check would pull it out of its bundle. Among so many
+// peers, its turn might have come as late anyway.
+bool Keepalive::yields_to_incast(PeerIndex peer, Time now) const {
+  return grants_.incast() && liveness_.silence(peer, now) < link::Pace::round_of_spot_checks(liveness_.watched());
+}
+
 link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now) {
   using enum link::Pace::Need;
   const Address& address = sessions_.address_of(peer);
@@ -100,8 +106,9 @@ link::Pace::Admission Keepalive::admit(PeerIndex peer, const Liveness::Standing&
   const Duration waited = need != spot_check || is_behind
                               ? Duration::zero()
                               : std::min(now - pacer_.last_probed(peer, now), liveness_.silence(peer, now));
+  const bool yields = need == spot_check && yields_to_incast(peer, now);
   auto admission = link_.pace().admit_keepalive(
-      address, {need, standing.urgent, waited, pacer_.queues().wait(address.ip, now)}, now);
+      address, {need, standing.urgent, waited, pacer_.queues().wait(address.ip, now), yields}, now);
   admission.admitted = admission.admitted && (need == spot_check || need == loss || pacer_.pay_for_probe(peer, now));
   return admission;
 }

@@ -15,7 +15,7 @@ class Keepalive final : public Liveness::Subject {
   Keepalive(const TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
             const Liveness& liveness, link::MachineLink& link, ProbePacer& pacer, const NetworkEstimates& network,
             const ProofOfLife& proof_of_life, const paths::Paths& paths, HelloSender& hellos, ExitProofs& exit_proofs,
-            ReadyList& ready_list, Statistics& statistics)
+            const GrantScheduler& grants, ReadyList& ready_list, Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
@@ -27,6 +27,7 @@ class Keepalive final : public Liveness::Subject {
         paths_(paths),
         hellos_(hellos),
         exit_proofs_(exit_proofs),
+        grants_(grants),
         ready_list_(ready_list),
         statistics_(statistics) {}
 
@@ -46,6 +47,8 @@ class Keepalive final : public Liveness::Subject {
   bool is_swamped(PeerIndex peer, const link::MachineLink::Report& report);
   /// Whether this machine has heard that the peer has exited, or that another incarnation has its address.
   bool seems_gone(PeerIndex peer, Time now) const;
+  /// Whether a spot check of this peer had better leave our link to the senders that are queued for it.
+  bool yields_to_incast(PeerIndex peer, Time now) const;
   link::Pace::Admission admit(PeerIndex peer, const Liveness::Standing& standing, bool is_behind, Time now);
 
   const TransportClient& client_;
@@ -59,6 +62,7 @@ class Keepalive final : public Liveness::Subject {
   const paths::Paths& paths_;
   HelloSender& hellos_;
   ExitProofs& exit_proofs_;
+  const GrantScheduler& grants_;
   ReadyList& ready_list_;
   Statistics& statistics_;
 };

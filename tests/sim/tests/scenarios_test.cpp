@@ -39,6 +39,21 @@ TEST(Incast, ARootGivesUpNoneOfThousandsOfStrangersThatCompute) {
   EXPECT_TRUE(run_incast(scenario, options).all_right());
 }
 
+// It lasts for longer than the first keepalives wait, and has more senders than the receive queue has places.
+TEST(Incast, NamingTheSendersOfAGatherAddsFewPackets) {
+  ScenarioOptions scenario{.settings = {.receive_queue = 512}};
+  scenario.topology.nodes_per_host = 32;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(400);
+  IncastOptions options{.senders = 2048, .message_bytes = 488, .first_contact = true};
+  const Figures from_any = run_incast(scenario, options);
+  options.senders_compute = std::chrono::milliseconds(1);
+  const Figures named = run_incast(scenario, options);
+  EXPECT_TRUE(named.all_right());
+  EXPECT_LT(named["packets_on_its_link_per_sender"], 1.5 * from_any["packets_on_its_link_per_sender"]);
+}
+
 TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
   EXPECT_LE(run_incast({.settings = {.encrypt = false}}, {.message_bytes = 4096})["times_ideal"], 2);
 }
