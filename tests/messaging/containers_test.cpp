@@ -6,10 +6,26 @@
 #include "messaging/backpressure/budget.hpp"
 #include "messaging/matching/keyed_queues.hpp"
 #include "messaging/memory/buffer_pool.hpp"
+#include "messaging/memory/slab.hpp"
 #include "scarce_memory.hpp"
 
 namespace sennit::messaging::test {
 namespace {
+
+TEST(Slab, TakesLittleMoreThanItsObjectsForAQueueAndOneForEachPeerOfTheLargestJob) {
+  struct Object {
+    std::uint32_t id = 0;
+    bool lent = false;
+    std::array<std::byte, 507> rest{};
+  };
+  constexpr std::size_t kCount = 32768 + 65536;
+  Slab<Object> slab;
+  const std::uint64_t before = ScarceMemory::requested_bytes;
+  with_scarce_memory([&] {
+    for (std::size_t i = 0; i < kCount; ++i) ASSERT_NE(slab.take(), nullptr);
+  });
+  EXPECT_LT(ScarceMemory::requested_bytes - before, kCount * sizeof(Object) * 9 / 8);
+}
 
 TEST(KeyedQueues, AgreeWithAMapOfListsWhenHashesCollide) {
   constexpr std::uint32_t kItems = 500, kKeys = 200;

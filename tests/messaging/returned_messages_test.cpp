@@ -60,6 +60,20 @@ TEST_F(PutBack, AMessageDoesNotOvertakeThoseThatItsSenderIsHolding) {
   }
 }
 
+TEST_F(PutBack, MessagesFindTheirPlacesAmongThousandsThatAreHeld) {
+  constexpr std::uint64_t kCount = 4200;
+  settings.unexpected_messages = 0;
+  for (std::uint64_t value = 0; value < kCount; ++value) send(value, value);
+  for (const Tag tag : {4100, 255, 4094, 254, 4095, 15}) {
+    ASSERT_OK(b()->receive(kA, tag, bytes_of(got), {.context = context(1)}));
+    ASSERT_OK(put_back(outcome(b(), 1)));
+  }
+  for (std::uint64_t value = 0; value < kCount; ++value) {
+    ASSERT_OK(b()->receive(kA, 0, bytes_of(got), {.context = context(1), .ignore = ~Tag{0}}));
+    ASSERT_EQ(outcome(b(), 1).data, value);
+  }
+}
+
 TEST_F(PutBack, AMessageBehindHeldOnesGoesAtOnceToAReceiveThatAsksForNoMoreThanItsFirst) {
   settings.unexpected_messages = 0;
   for (const std::uint64_t value : {2, 1}) send(value, value);

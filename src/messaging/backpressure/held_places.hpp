@@ -3,6 +3,8 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
+#include <vector>
 
 #include "messaging/matching/receives.hpp"
 
@@ -13,17 +15,25 @@ namespace sennit::messaging {
 /// a candidate bears its *ordinal* in that count, and places are reserved in ranges that grow sixteenfold.
 class HeldPlaces {
  public:
-  /// Counts one more message, and returns its place.
-  Claim add(Receives& receives) {
-    ++count_;
-    if (count_ == first_in(range_of(count_)))
-      ranges_[range_of(count_)] = receives.reserve_places((count_ << kBitsInStep) - count_);
-    return of(count_ - 1);
+  /// Counts one more message, and returns its place, or nothing if memory has run out. The first needs none.
+  std::optional<Claim> add(Receives& receives) {
+    const std::uint64_t number = count_ + 1;
+    if (const std::size_t range = range_of(number); number == first_in(range)) {
+      const Claim first = receives.reserve_places((number << kBitsInStep) - number);
+      if (range < early_.size()) {
+        early_[range] = first;
+      } else if (!try_allocating([&] { later_.push_back(first); })) {
+        return std::nullopt;
+      }
+    }
+    return of(count_++);
   }
   bool has(std::uint64_t ordinal) const { return ordinal < count_; }
   Claim of(std::uint64_t ordinal) const {
     const std::uint64_t number = ordinal + 1;
-    return Claim{static_cast<std::uint64_t>(ranges_[range_of(number)]) + number - first_in(range_of(number))};
+    const std::size_t range = range_of(number);
+    const Claim first = range < early_.size() ? early_[range] : later_[range - early_.size()];
+    return Claim{static_cast<std::uint64_t>(first) + number - first_in(range)};
   }
 
  private:
@@ -35,8 +45,9 @@ class HeldPlaces {
   static std::uint64_t first_in(std::size_t range) { return std::uint64_t{1} << range * kBitsInStep; }
 
   std::uint64_t count_ = 0;
-  std::array<Claim, 48 / kBitsInStep>
-      ranges_{};  ///< The first place of each range. An endpoint has 2^48 places in all.
+  // The first place of each range.
+  std::array<Claim, 2> early_{};
+  std::vector<Claim> later_;
 };
 
 }  // namespace sennit::messaging

@@ -17,7 +17,7 @@ void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id)
   if (backpressure == nullptr) return peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   const std::uint64_t watermark = receives_.posted().next_order();
   *backpressure = {.watermarks = {watermark, watermark}, .peer = peer_state.peer, .id = backpressure->id, .lent = true};
-  backpressure->earliest_held = backpressure->places.add(receives_);
+  backpressure->earliest_held = backpressure->places.add(receives_).value();
   peer_state.backpressure = backpressure;
   between_rounds_.push_back(*backpressure);
   announced(peer_state, {}, false);

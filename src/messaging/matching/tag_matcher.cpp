@@ -166,7 +166,12 @@ bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader messa
   }
   if (message.candidate)
     return ReceiverBackpressure::answer_due(peer_state) && candidate_arrived(peer_state, message, first);
-  message.place = peer_state.backpressure->places.add(receives_);
+  const std::optional<Claim> place = peer_state.backpressure->places.add(receives_);
+  if (!place) {
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
+    return true;
+  }
+  message.place = *place;
   const std::uint64_t watermark = peer_state.backpressure->watermarks[message.envelope.untagged];
   backpressure_.announced(peer_state, message.envelope, match(peer_state, message, first, watermark));
   return true;

@@ -75,12 +75,13 @@ class Slab {
 
  private:
   static constexpr std::uint32_t kChunk = 32;
-  /// The size, above that of the default queues, beyond which the slab grows by this many objects at a time, on huge
-  /// pages.
   static constexpr std::uint32_t kManyObjects = 1 << 16;
+  /// Beyond this size the slab grows by `kManyObjects` at a time, on huge pages. It is above that of a default queue
+  /// with one more for each of 65,536 peers.
+  static constexpr std::uint32_t kGrowsFastFrom = 2 * kManyObjects;
 
   [[gnu::noinline]] bool grow() {
-    const std::uint32_t count = size_ < kManyObjects ? kChunk : kManyObjects;
+    const std::uint32_t count = size_ < kGrowsFastFrom ? kChunk : kManyObjects;
     return size_ < kSlots && try_allocating([&] {
              free_.resize(std::bit_ceil(size_ + count));  // So that giving back cannot fail.
              chunks_.reserve(free_.size() / kChunk);

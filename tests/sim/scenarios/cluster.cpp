@@ -117,4 +117,13 @@ std::size_t Cluster::weigh(Node node) {
   return *weight;
 }
 
+bool Cluster::finish_weighing(Duration limit, Node node, std::size_t& most_bytes) {
+  bool finished = false;
+  for (Duration step = std::chrono::milliseconds(1); !finished && step < limit; step += step / 2) {
+    finished = finish(step);
+    most_bytes = std::max(most_bytes, weigh(node));
+  }
+  return finished;
+}
+
 }  // namespace sennit::sim

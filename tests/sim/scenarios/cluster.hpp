@@ -75,6 +75,8 @@ class Cluster : public Shards {
   std::uint64_t total(std::uint64_t Statistics::* counter, Node first = 0) const;
   /// The heap that the library holds for one member: what a forked copy of the simulator frees by destroying it.
   std::size_t weigh(Node node);
+  /// As `finish`. It weighs the member at growing intervals meanwhile, and raises `most_bytes` to the most.
+  bool finish_weighing(Duration limit, Node node, std::size_t& most_bytes);
 
  private:
   friend Member;

@@ -48,7 +48,8 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
     }
     return posted == all && receiver.pending() == 0;
   });
-  cluster.finish(kFloodLimit);
+  std::size_t most_bytes = 0;
+  cluster.finish_weighing(kFloodLimit, kReceiver, most_bytes);
 
   std::uint64_t in_order = 0;
   for (std::uint64_t i = 0; i < all; ++i) in_order += receive_of[i] > (i % each == 0 ? 0 : receive_of[i - 1]);
@@ -56,6 +57,9 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
   figures.expect("failures", cluster.failures(), 0);
   figures.add("drain", cluster.now() - released);
   figures.add("drain_gbit", 8.0 * all * options.message_bytes / (cluster.now() - released).count());
+  figures.add("match_requests", cluster.total(&Statistics::match_requests_sent));
+  figures.add("packets", cluster.total(&Statistics::packets_sent));
+  figures.add("most_receiver_bytes", most_bytes);
   figures.add("receiver_bytes_after", cluster.weigh(kReceiver));
   figures.add("sender_bytes_after", cluster.weigh(first_sender));
   return figures;

@@ -94,12 +94,7 @@ class Hub {
       });
     }
     std::size_t most = 0;
-    bool finished = false;
-    for (Duration step = 1ms; !finished && step < kLimit; step += step / 2) {
-      finished = cluster_.finish(step);
-      most = std::max(most, cluster_.weigh(kHub));
-    }
-    figures_.expect("finished", finished, true);
+    figures_.expect("finished", cluster_.finish_weighing(kLimit, kHub, most), true);
     figures_.add("all_active", cluster_.now() - start);
     figures_.add("most_bytes_when_all_active", most);
   }
