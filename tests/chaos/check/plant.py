@@ -337,7 +337,7 @@ JOBS = [
     (40, "a cut of large packets goes unnoticed", hide_narrow_cut),
     (41, "a rank has another size", edit("entered", size=99)),
     (42, "a message crosses a recovery", edit("received", got=1)),
-    (43, "two processes hold a rank", edit("entered", rank=lambda rank: rank ^ 1)),
+    (43, "two processes hold a rank", edit("entered", rank=lambda rank: int(rank == 0))),
     (44, "a recovery has no cause", forget_faults),
     (45, "a rank does not finish", edit("finished", what="nothing")),
     (46, "a restore goes back", restore_older),
