@@ -112,3 +112,9 @@ But eight ranks shared each core there, which hides a small cost. Not measured w
 - **A read's snapshot.** A record with a whole window of its read still to come could do without one. But a region that closes, and an exit, would then have to reach into the stream.
 - **The size of the data path.** `reliable/send` and `receive`, the short path, the protection, `lanes`, and the codec and format of packets had 5,755 lines at 9eaccee6 and 5,616 at 1cea7075, without the ciphers.
   They now have about 5,960, chiefly for the turns of many peers. So the goal of fewer lines was met, and is now missed.
+
+## One small grant took a transfer off its lanes
+
+Under load, two tests found under half of the expected bytes on lanes: 3 of 64 runs under the thread sanitizer, beside busy loops. A transfer stayed on lanes only while its very last bytes had gone by them.
+A slow receiver grants a few packets now and then, which are too few for a lane, and the rest of the backlog was then too small to begin again. A session now remembers what its last turn with room for bulk chose.
+With that, 256 of 256 such runs passed. Its gain in speed was not measured. The first guess was that spurious losses had suspended offload, but the failing runs counted no suspension.

@@ -54,6 +54,9 @@ class SendState {
   bool spread() const { return spread_end_ > stream.acknowledged(); }
   /// Whether the last bytes that were sent went by lanes.
   bool was_spreading() const { return spread_end_ == sent_ && spread_end_ != 0; }
+  /// Whether the last turn with room for bulk chose lanes. It may have been granted too little to give them anything.
+  bool chose_lanes() const { return chose_lanes_; }
+  void note_choice(bool of_lanes) { chose_lanes_ = of_lanes; }
   /// Whether an ACK frame would tell the peer nothing that it needs about our stream, if lanes are sending that.
   bool peer_knows_of(std::uint64_t backlog) const;
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
@@ -185,6 +188,7 @@ class SendState {
   std::optional<Duration> sample_;
   ProbeTimeout probe_;
   int failed_retransmissions_ = 0;
+  bool chose_lanes_ = false;
   bool must_probe_ = false;
   /// Whether the probe timeout must run for our next ACK frame until the peer answers it. Set by `insist_on_answer`.
   bool awaits_answer_ = false;

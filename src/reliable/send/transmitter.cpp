@@ -157,9 +157,10 @@ std::size_t Transmitter::Turn::choose_lanes(std::size_t room) {
   if (room <= (kMostPacketsOfSmallTurn + 1) * payload_) return room;
   LaneOutput& lanes = tx_.records_.lanes();
   const std::uint64_t backlog = tx_.client_.backlog(active_.peer).bytes;
-  const bool goes_on = out_.spread() || (out_.was_spreading() && backlog > lanes::kStretch * room);
+  const bool goes_on = out_.spread() || (out_.chose_lanes() && backlog > lanes::kStretch * room);
   on_lanes_ = (goes_on || lanes.suits(backlog, now_)) && hello_.empty() && tx_.paths_.may_spread(*active_.address) &&
               !out_.stream.has_filler_from(out_.sent());
+  out_.note_choice(on_lanes_);
   if (!on_lanes_) return room;
   // The rest of a grant waits for the next, since a short burst costs nearly as much as a full one.
   const std::uint64_t bursts = out_.credit(backlog, active_.mtu.lone_payload()) / burst_payload();
