@@ -81,7 +81,7 @@ The night at 3 x 64 took 6.4 and 6.7 s against 7.0 and 7.5, but other changes li
 
 ## Not done
 
-- **A root whose receives name their senders** (`--senders-compute-ms 1`) takes 8.2 s, with 2.5 packets for each sender. It gave 13,094 grants, against 1,024, and there were 10,380 keepalives. This was found last, and its cause is not known.
+- **A root whose receives name their senders** (`--senders-compute-ms 1`) takes 8.2 s, with 2.5 packets for each sender. It gave 13,094 grants, against 1,024, and there were 10,380 keepalives. [That has since been traced and mended](named-gathers.md).
 - Messages of more than a packet are not parked. A gather of 32 MB from fewer than about 25,000 ranks therefore gains nothing.
 - A first hello, where no introduction is possible, goes directly. A dormant session parks its request and then its data, which takes two rounds.
 - Delivery ACKs for what a hub scatters go directly.

@@ -3,6 +3,12 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Reproduced at 0ec8b0b1
+
+| bug | state | what happened |
+|---|---|---|
+| [offer_gives_returned_message_to_later_receive](offer_gives_returned_message_to_later_receive.md) | open | Under backpressure, a message that was put back went to the later of two receives |
+
 ## Reproduced at 484db5e7
 
 | bug | state | what happened |
