@@ -141,6 +141,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [collectives.md](collectives.md): one tree for every collective, and a check that ranks agree.
 - [crowded-cores.md](crowded-cores.md): why 64 surviving ranks on a slow core gave each other up, and did not join.
+- [dense-steps.md](dense-steps.md): what a step costs with 32 ranks on a core, why a quicker all-reduce does not help, and a patch that waits.
 - [starved-processes.md](starved-processes.md): asking the kernel whether a silent process only waits for a core, late refutations, and what waiting costs.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [exits.md](exits.md): a rank that exits right after its last call harms nobody.
