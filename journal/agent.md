@@ -1,12 +1,10 @@
 # A reported lag, and an agent for each machine
 
-**Neither is in the library yet.** The first fails `hub-matrix`, and the second makes liveness larger. Both are kept as patches on b23b3797:
+**Neither is in the library yet.** They are one series of eight commits on 4c556709, [agent.patch](patches/agent.patch), for `git am`.
+It passes [the checks below](#what-passes). It misses two conditions for merging, which need a decision:
 
-| patch | applies to | what it does |
-|---|---|---|
-| [agent-1-lag](patches/agent-1-lag.patch) | b23b3797 | A machine reports each process's lag. The inferences of overload, the threshold of 170 sessions, the respite and the limits on starvation go. |
-| [agent-2-agent](patches/agent-2-agent.patch) | the first | The agent makes the marks of a process that cannot. |
-| [agent-3-queues](patches/agent-3-queues.patch) | the first | A partial mend for `hub-matrix`. |
+- Liveness is [larger](#the-size), with 10,063 lines against 9,638 at 9eaccee6.
+- A cut of one pair of ports at a process that lags by over 2.5 s is reported late, where the library now reports it in 10 s. That [cannot be had](#what-cannot-be-had) together with waiting for such a process.
 
 Figures are simulated unless they say otherwise. Real runs had four cores of a busy AMD Zen 5 machine, and are single runs.
 
@@ -31,23 +29,43 @@ The link also starts for any peer that has been silent for 1.25 s. Over shared m
 | A lone answer without a word should count from the last proof. | A link of 128 kbit/s failed in 4 of 8 seeds, and crowded detours in 16 of 40 in place of 8. | Dropped. |
 | The search for a path is quick enough without the excuse. | With a quarter of all flows broken and waits of 300 ms for cores, 4 of 4 seeds failed. The excuse had hidden searches of over 9 s. | A search that hurries moves sooner, unless the link is overloaded. That incast takes 11 to 18 s in place of 23 to 28. |
 
-An early version had no violation in 18,600 fresh fault seeds of six families. The later mends were not swept. Crowded detours at 3 Mbit/s fail in 10 of 40 seeds, against 9.
-Nearly the last version passed 80 tests of `faults/`, seven trials of `chaos/` and 109 tests of the simulator, and failed one seed of `rare_seeds_give_up_live_peers`, which fails without it too. The rest was not reached, nor was `slow_root_is_given_up`.
-An earlier version failed `LongPause.AWaitingMessageOfASenderThatWasPausedTooIsDelivered` once, and then in 60 copies at one moment. The shell that had started them was ending just then, which may have hung up the stopped processes.
+Crowded detours at 3 Mbit/s failed in 10 of 40 seeds with the first commit, against 9.
 
-### What keeps it out
+### Why `hub-matrix` failed
 
-Six of 20 cases of `hub-matrix` fail, with one seed each. The old code passes the two that were compared. In the one case that was logged, the machine's word was 8.5 s old.
+Every heartbeat and keepalive of the failing runs was logged. At 200 µs a packet the hub's machine carries 5,000 packets a second, and the heartbeats of 1,000 machines take 3,300.
+A question that an outage has swallowed counts as a *loss* once the machine is heard again, and a loss is repeated outside the ration of 400 a second. So 1,800 to 3,000 repeats a second followed each outage.
+The queue grew to 1.2 s, with some answers after 3 s, and the last machines got no word in time. The respite had hidden that, by sparing the hub once three heartbeats were late.
 
-| waiters of 7,999 that fail, after 4.9 s | 200 µs, 1%, cut, queue of 4 MB | the same, pause, 64 MB | 50 µs, 30%, cut |
+Now a loss keeps to the ration while the last heartbeat was late. That uses the count which was there already.
+
+| waiters of 7,999 that fail at 200 µs and 1% loss | a cut, queue of 4 MB | a pause, 64 MB | what it costs |
 |---|---|---|---|
-| before | 0 | not run | 0 |
-| the first two patches | 15 | fails | 3 |
-| the first and third: questions are rationed as an idle session's while heartbeats stand in a queue | 0 | 45 | 0 |
-| no questions at all then, unless urgent | 14 | 72 | not run |
-| no word is taken back while they stand in a queue | 15 | 34 | 3 |
+| the first two commits | 30 | 44 | |
+| every late heartbeat slows the repeats | 0 | 0 | The queue still reaches 1 s. |
+| that, and a loss keeps to the ration | 0 | 0 | A cut after one late heartbeat is reported late in 9 of 60 seeds, against 0 of 200 without the series. |
+| the same, but slowed only while the machine is heard | not run | not run | That still happens in 2 of 100. |
+| the ration, and repeats are never slowed | 0 | 0 | An all-to-all on slow machines takes 270 s or more, in place of 50, in two runs that also had another mechanism off. Two without that were stopped unfinished. |
+| **the ration alone** | 0 | 0 | Nothing was found. The queue after the cut stays at about 0.4 s. |
 
-So a queue before the machine, which no process sees as its lag, needs a rule of its own. The cause is not traced. Begin there, and run `hub-matrix` first: the tests of the simulator do not show this.
+Three earlier guesses had not mended the pause: rationing all questions after three late heartbeats, sending none then, and taking no word back.
+The cut at 30% loss, which had failed three waiters, did not fail on the newer base even without this mend, so it is not traced. Its log shows the same burst, of 10,000 repeats a second.
+
+### What cannot be had
+
+A lag counts while the peer's mark has not passed our first question. One that begins later counts while it lasts, and is forgotten once the peer has kept up for 1.5 s. So a lag of up to 5 s in the middle of a cut no longer puts the error off.
+Three cases stay late. In each, the waiter and the agent see the same for 10 s in two histories. P4 demands an error in the first, and forbids one in the second.
+
+| | a cut, which must be reported | a live peer, which must not be given up |
+|---|---|---|
+| The peer is held up for 20 s, and others send to it. | The pair is cut. Only the others' packets lie in the socket. | Nothing is cut. Ours lie there too, or were dropped for want of room. |
+| It reads each packet 6 s late. | Our packets to it are lost for good. | They are lost for 4.9 s. The first to get through is answered after 10.9 s. |
+| It is held up for the first 6 s, and others send to it. | The pair is cut for good. | The pair is cut from 6 to 10.9 s. |
+
+The library now reports the left column in time, below 170 sessions, by giving up the right one as well. For a lag of 2.5 to 4.5 s the second history also needs a run of lost packets. The series keeps 1.5 s for those, as it does after a pause.
+When it does wait, the error comes 8.5 s and the lag after the last answer, although about 7.2 s and the lag might do.
+
+This holds for what `sock_diag` tells, which is bytes and drops without senders. An agent that borrowed the socket with `pidfd_getfd`, and peeked, could tell the first two apart until the socket is full. It would also learn of strangers. That was not built.
 
 ## The agent
 
@@ -65,26 +83,75 @@ Sharing each rank's port, or borrowing its socket, would need no port of the age
 | the surviving night of 16 x 64 on four cores, two steps, real | 52 ranks lost touch, and it had not ended after 150 s | nobody was given up, in 58 s |
 | the plain night of 3 x 192 on four cores, three steps, real | nobody was given up | the same, and with `--survive` |
 | the plain night of 16 x 64 on four cores, two steps, real | not run | nobody was given up |
-| five staged cases with 1,500 seeds each, at 0, 1 and 10% loss | | 3 runs failed, all at 10% |
 
-In one of those three a pause of the agent failed a lone rank that was held up. In two a blocked port was reported late, once after 14 s, probably because local packets reached the socket.
-The agent also cannot help over `tcp` or `direct`, a thread that waits for a disk, or a stranger's first contact with a rank that is alone on its machine. A cut of one pair at a held-up rank is reported only once that reads again.
+These are from the first two commits. Five staged cases with 1,500 seeds each, at 0, 1 and 10% loss, then failed three times. Two causes of alarms have been traced since.
+
+- **A blocked port was reported late,** in 7 of 7,500 runs on the newer base. In the two that were logged, a neighbour's wake-up had reached the socket, and passed for a packet from outside. The agent now takes a held-up sleeper off the roster, so that it is sent none.
+  The run in which a pause of the agent failed a lone rank has not recurred in 30,000 runs of those cases, and is not traced.
+- **`LongPause.AWaitingMessageOfASenderThatWasPausedTooIsDelivered`** fails in the same way, with or without the series, if the shell that started it ends while its children are stopped. The kernel then signals the orphaned group. It passes if the shell stays.
+
+`DetoursOff` had been loosened, because a link that was started for a silent peer made both ends ping a third machine. Such a link now only asks until there is a word, and the test is as it was.
+
+The agent still cannot help over `tcp` or `direct`, with a thread that waits for a disk, or with a stranger's first contact with a rank that is alone on its machine. These fare as they do without it.
 
 ## The size
 
 These are lines of whole files.
 
-| files | 9eaccee6 | b23b3797 | first patch | and the agent |
-|---|---|---|---|---|
-| `transport/liveness`, `awake_clock` | 642 | 644 | 619 | 619 |
-| `keepalive`, `proof_of_life`, `reset_repeater`, `link_client`, `wire/heartbeat` | 711 | 716 | 678 | 679 |
-| `machine_link`, `machine_state`, `link/roster`, `link/agent` | 804 | 828 | 834 | 953 |
-| `pace`, `probe_pacer`, `queue_watch`, `read_lag`, `own_port` | 665 | 665 | 652 | 653 |
-| `fabric/witness`, `exit_proofs`, `vacant_port` | 1,290 | 1,302 | 1,302 | 1,480 |
-| `base/starvation`, or `runnable` | 136 | 136 | 90 | 90 |
-| `path_search` | 518 | 518 | 521 | 521 |
-| `job/membership`, `watchdog`, `failure_notices` | 4,077 | 4,238 | 4,238 | 4,238 |
-| the bindings' four detectors | 795 | 772 | 772 | 772 |
-| all | 9,638 | 9,819 | 9,706 | 10,005 |
+| files | 9eaccee6 | 4c556709 | with the series |
+|---|---|---|---|
+| `transport/liveness`, `awake_clock` | 642 | 645 | 632 |
+| `keepalive`, `proof_of_life`, `reset_repeater`, `link_client`, `wire/heartbeat` | 711 | 731 | 694 |
+| `machine_link`, `machine_state`, `link/roster`, `link/agent` | 804 | 828 | 958 |
+| `pace`, `probe_pacer`, `queue_watch`, `read_lag`, `own_port` | 665 | 671 | 660 |
+| `fabric/witness`, `exit_proofs`, `vacant_port` | 1,290 | 1,303 | 1,481 |
+| `base/starvation`, or `runnable` | 136 | 136 | 90 |
+| `path_search` | 518 | 518 | 521 |
+| `job/membership`, `watchdog`, `failure_notices` | 4,077 | 4,256 | 4,256 |
+| the bindings' four detectors | 795 | 771 | 771 |
+| all | 9,638 | 9,859 | 10,063 |
 
-The estimate that the rule would delete 400 lines was wrong: it deletes 113, and the agent adds 299. The patience of `ProbePacer` and the pace by `keepalive_wait` also infer overload, and deleting them was not tried.
+The estimate that the rule would delete 400 lines was wrong: it deletes about 110, and the agent adds 300. Whole mechanisms were then switched off, one at a time. None was deleted.
+
+| switched off | lines, about | what happened |
+|---|---|---|
+| the ports' leases | 260 | Five tests of `tests/link` fail. The kernel cannot show that a port's own packets get out, or that an idle one could be reached. |
+| the wake-ups | 45 | Seven fail. The leases need the ranks awake, so their marks cost nothing more. |
+| the patience of `ProbePacer` and `keepalive_wait`, together | 50 | The all-to-all of 128 ranks on slow machines takes 286 s in place of 51. |
+| the lag of answers that are owed | 8 | The starved gather has about 500 failures, in 2 of 2 seeds. |
+| deputies, and asking again after a session's answer | 30 | Only a test that depends on its seed fails, of 74. They are for stopped ports and detours, and the fault seeds were not run. |
+
+By reading, the witness's sweeps prove exits and keep last words, which the agent does not do. The checks of starvation are gone already, and the agent needs what is left of them.
+These tests run without an agent. One in every simulated host, which also sent all heartbeats, might replace the taking of turns, but not the leases, and so could hardly save 425 lines.
+
+## What passes
+
+The machine was busy throughout. The series was rebased once between the two columns, with conflicts in `pace` and `keepalive`.
+
+| | on 355869ab | on ef067a77 |
+|---|---|---|
+| `hub-matrix`, seed 1: every kill and every outage of 4.9 s | 35 of 35 | the 4 that were run again |
+| its hardest cases on seeds 2 to 5 | 8 of 8 | |
+| the agent's five staged cases; `RationedKeepalives` on 40 seeds | 7,500 of 7,500; 480 of 480 | |
+| fresh fault seeds of six families | | 10,800, with no violation |
+| the tests of `sim`, `link`, `transport`, `reliable`, `paths`, `faults`, `fabric`, `wire`, `base` and `docs` | 1,442 of 1,453 were reached, and one failed | 431 that concern liveness, and one failed |
+| `allocating_rank_is_given_up`, real | | delivered after 17 s |
+| the surviving night on four cores, real: 16 x 64, two steps; 3 x 192, three steps | | nobody was given up, in one run each |
+
+On the final base it was built, and the tests of `link` and `transport`, the agent's cases and `DetoursOff` were run.
+
+Both failures are tests of open bugs that did not show them. `rare_seeds_give_up_live_peers/3000731071849` does not at 8c4beed2 either.
+`dead_peers_starve_on_busy_core` showed its bug in 7 of 8 further runs, and the eighth was stopped after 100 s, so it stays open.
+The three mends of behaviour each have a test that fails without them, and `DetoursOff` checks the fourth.
+
+## What is left
+
+- **Not run:** the rest of `hub-matrix`, `slow_root_is_given_up`, the sanitizers, nearly all tests of `job`, `chaos`, `conformance`, `messaging`, `providers` and the bindings, and the night of 32 x 64. Nobody but its authors has reviewed the series or its changes to tests.
+- **The agent has not been tried with spare sockets,** although it sums all sockets of a port. Nor has it with the write-off of a dark machine whose ranks are all held up.
+- **The lag of owed answers** lasts for as long as over 48 peers are owed one, even if each is served promptly. A cut of one pair at such a process is late, perhaps needlessly.
+- **Local packets** other than wake-ups still pass for proof that a held-up port is not blocked.
+- **Tests that lose force.** Drops no longer make a process behind, so `PairOfPortsAtHub`, `NarrowedHub` and the cases of `RationedKeepalives` that stage that by drops need a real lag.
+  `long_cut_fails_peer_early` and seed 2000731058667 became ordinary tests, but may only have become other runs.
+  `SpellsOfLoss.AddNothingToAnOutageIfTheLossIsKnown` passes on 1 of 20 seeds, with or without the series.
+- **The known issues** about slow roots, hubs that meet thousands at once and late readers remain. [A cut that turns](bugs/cut_that_turns_passes_for_overload.md) was not tried.
+- When the series is merged, rewrite the top of this page and its line in the index, and delete the patch.
