@@ -1,7 +1,7 @@
 # What a step costs on a crowded core
 
 **The problem.** [With 32 ranks on a core](where-the-time-goes.md), the library took 25 ms for a rank and step, ranks that only waited took a third of it, and the all-reduce's result reached the last rank late.
-**[A patch](patches/dense-steps.patch) for 0ec8b0b1 takes a fifth off steps that last seconds, and about 6% off quick ones. It is not applied,** since it came too late for a whole run of CI. No real cluster has run it.
+**[A patch](patches/dense-steps.patch) for 0ec8b0b1 takes a fifth off steps that last seconds, and about 6% off quick ones. It is not applied,** since it came too late for a whole run of CI, and [some tests failed](#what-is-left-to-check). No real cluster has run it.
 
 ## Method
 
@@ -103,5 +103,7 @@ A first run of eight steps for each variant also showed 10% for deactivating ses
 ## What is left to check
 
 The two new tests of parts 1 and 3 fail without the patch. Part 2 changes no behaviour, and has none of its own. 10,000 fresh seeds of `sennit sim faults` were clean.
-2,900 tests of the core passed. 270 failed in a partial build that lacked the scenarios' programs, and were not each traced.
+Of 3,201 tests of the core, its faults and recovery, 3,119 passed, **46 failed**, and the rest were skipped, disabled or cut off. That machine lacked the Python package, which explains most of the failures that were read.
+They were not all read, and not run without the patch. **Six scenarios of `sim/tests/overload` are untraced, and part 3 may have caused them:** `heavy_loss_gives_up_live_peers`, `starved_gather_fails_on_some_seeds`,
+`long_cut_fails_peer_early`, `untraced_seed_breaks_promise` and both of `rare_seeds_give_up_live_peers`. Parts 1 and 2 do not touch the simulated code, and are commits of their own.
 Before it is applied it needs the linter, all of CI, the recorded check under load, and a surviving job on real crowded machines.
