@@ -41,9 +41,13 @@ A scenario now gets at least half a core. A quarter has not been tried on the wh
 
 Lint takes about 300 s of 32 cores, and the wheel 310 s, mostly in links that use few cores.
 
+Two whole runs took 2,517 s on an idle machine, and 2,673 s beside other work. In the second, the plain tests used 20,760 s of processor time and the address sanitizer's 6,330 s.
+Those alone are 14 minutes of 32 cores, and compiling, linting and fuzzing take another 14. So I was wrong to think that a better schedule could reach 18 minutes: the work itself must shrink.
+clang-tidy 22 took 53 to 64% of the processor time of clang-tidy 19 on three files. It has not been run on the whole tree.
+
 ## What remains
 
-The aim of 18 minutes is not met. These levers are left, in the order of their likely gain.
+The aim of 18 minutes is not met. Besides a quicker lint, these levers are left.
 
 1. Record the costs on an idle machine, for the sanitizers and arm64 too, which have no table yet.
 2. Let PyTorch's scenarios go by their measured load, and start fewer interpreters.
