@@ -7,7 +7,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
-| [offer_gives_returned_message_to_later_receive](offer_gives_returned_message_to_later_receive.md) | open | Under backpressure, a message that was put back went to the later of two receives |
+| [offer_gives_returned_message_to_later_receive](offer_gives_returned_message_to_later_receive.md) | fixed | Under backpressure, a message that was put back went to the later of two receives |
 
 ## Reproduced at 484db5e7
 

@@ -6,6 +6,6 @@
 
 **Cause.** Before a round of match requests, an offer goes to the earliest receive that matches it. That receive first takes any older message that was put back, even if an earlier receive matches that one too.
 
-**Fix.** It is open. [put-back-order.patch](../patches/put-back-order.patch), on 0ec8b0b1, leaves such an offer until the earlier receive has been asked about.
+**Fix.** Such an offer waits until the earlier receive has been asked about.
 
-**Test.** The patch adds that seed as a test. With it, 100,000 seeds of the fuzz pass, and so do the tests of `messaging` and `conformance`, without those of 4 GiB, and 2,000 fresh fault runs.
+**Test.** `PutBack.AnOfferDrawsNoMessageAwayFromAnEarlierReceive`, in which two receives got each other's messages. The fuzz passes 100,000 seeds.

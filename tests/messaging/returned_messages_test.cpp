@@ -74,6 +74,21 @@ TEST_F(PutBack, MessagesFindTheirPlacesAmongThousandsThatAreHeld) {
   }
 }
 
+// The first receive's candidate, message 3, becomes an offer that only the third receive matches.
+TEST_F(PutBack, AnOfferDrawsNoMessageAwayFromAnEarlierReceive) {
+  settings.unexpected_messages = 0;
+  std::uint64_t count = 0;
+  for (const Tag tag : {5, 2, 0, 2, 0}) send(count++, tag);
+  for (const Tag tag : {2, 0}) {
+    ASSERT_OK(b()->receive(kA, tag, bytes_of(got), {.context = context(1)}));
+    ASSERT_OK(put_back(outcome(b(), 1)));
+  }
+  count = 0;
+  for (const Tag ignore : {2, 0, 2})
+    ASSERT_OK(b()->receive(kA, 0, bytes_of(got), {.context = context(++count), .ignore = ignore}));
+  for (const std::uint64_t number : {1, 2, 3}) EXPECT_EQ(outcome(b(), number).data, number);
+}
+
 TEST_F(PutBack, AMessageBehindHeldOnesGoesAtOnceToAReceiveThatAsksForNoMoreThanItsFirst) {
   settings.unexpected_messages = 0;
   for (const std::uint64_t value : {2, 1}) send(value, value);

@@ -119,6 +119,7 @@ void ReceiverBackpressure::place_offers(BackpressureState& backpressure) {
     const auto [message, ignore] = backpressure.offers[i++];
     Receive* receive = receives_.posted().earliest(peer_state, message.envelope);
     if (receive == nullptr || (receive->pattern.ignore & ~ignore) != 0) continue;
+    if (returned_.is_contested(peer_state, *receive, message.place)) continue;
     if (give_offer_(peer_state, *receive, message)) note_taken(backpressure, message.id);
     i = 0;
   }

@@ -104,6 +104,15 @@ bool ReturnedMessages::needs_no_match_request(const Receive& receive, Claim plac
          receives_.posted().earliest(*peer_states_.find(envelope.peer), envelope) == nullptr;
 }
 
+bool ReturnedMessages::is_contested(const PeerState& peer_state, const Receive& receive, Claim before) const {
+  for (const auto& [place, message] : messages_) {
+    const Envelope& envelope = message.header.envelope;
+    if (place < before && !message.claimed && envelope.peer == peer_state.peer && receive.pattern.matches(envelope))
+      return receives_.posted().earliest(peer_state, envelope) != &receive;
+  }
+  return false;
+}
+
 void ReturnedMessages::offer_all(const PeerState& peer_state) {
   for (auto next = messages_.begin(); next != messages_.end();) {
     const auto entry = next++;

@@ -40,6 +40,9 @@ class ReturnedMessages {
   bool is_behind_held(PeerIndex peer, Claim place) const;
   /// Whether the message at this place is due to a receive that is not posted yet, whatever its sender is holding.
   bool needs_no_match_request(const Receive& receive, Claim place);
+  /// Whether the peer's first returned message before that place that this receive matches is matched by an earlier
+  /// one.
+  bool is_contested(const PeerState& peer_state, const Receive& receive, Claim before) const;
   /// Gives the peer's returned messages to the posted receives for which they need no longer wait behind held ones.
   void offer_all(const PeerState& peer_state);
 
