@@ -38,4 +38,4 @@ if is_second and how == "fails_after_finish":
 if how == "dies_inside_finish":
     open("over", "w").close()
     time.sleep(0 if "SLURM_RESTART_COUNT" in os.environ else 15)
-    print("result", flush=True)
+    os.write(1, b"result\n")
