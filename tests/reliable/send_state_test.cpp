@@ -17,7 +17,7 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   const auto request = [&] {
     const wire::Timestamp timestamp = out.next_timestamp(now);
     wire::AckFrame ack;
-    out.describe(ack, 100'000, TurnEnd{});
+    out.describe(ack, 100'000, 1'400, TurnEnd{});
     out.arm_pto(wire::AckRequest::ack_soon, now);
     return timestamp;
   };
@@ -30,6 +30,28 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
 
   ASSERT_TRUE(out.take(answer, true, now, now));
   EXPECT_EQ(out.next_deadline(), kNever);
+}
+
+TEST(SendState, ADormantSessionAsksForAnAnswerAndNoGrantIfOnePacketWaits) {
+  Statistics statistics;
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter(1);
+  const Time now = Time{} + 1s;
+  SendState out(0, network, jitter, now);
+  out.set_withheld(true);
+  wire::AckFrame request, answer;
+  answer.echo = out.next_timestamp(now);
+  out.describe(request, 500, 1'400, TurnEnd{});
+  out.arm_pto(request.ack_request, now);
+  EXPECT_EQ(request.backlog, 0U);
+  EXPECT_EQ(request.ack_request, wire::AckRequest::ack_soon);
+  EXPECT_NE(out.next_deadline(), kNever);
+  EXPECT_EQ(out.credit(500, 1'400), 0U);
+
+  ASSERT_TRUE(out.take(answer, true, now, now));
+  out.set_withheld(false);
+  EXPECT_GE(out.credit(500, 1'400), 500U);
+  EXPECT_TRUE(out.must_request()) << "in case more has been posted meanwhile";
 }
 
 TEST(SendState, OnceTheRetransmissionBudgetIsSpentEachAckAllowsOneRetransmission) {
@@ -93,7 +115,7 @@ struct LatePeer : ::testing::Test {
   wire::Timestamp send_frame() {
     const wire::Timestamp timestamp = out.next_timestamp(now);
     wire::AckFrame frame;
-    out.describe(frame, 0, TurnEnd{.has_data = true});
+    out.describe(frame, 0, 1'400, TurnEnd{.has_data = true});
     out.arm_pto(frame.ack_request, now);
     return timestamp;
   }

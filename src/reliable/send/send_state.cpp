@@ -38,8 +38,7 @@ std::uint64_t SendState::unused_grant() const {
 std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   if (withheld_) return 0;
   const std::uint64_t granted = unused_grant();
-  const bool fits_one_packet = stream.end() - stream.acknowledged() + backlog <= packet_payload;
-  return fits_one_packet ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
+  return fits_one_packet(backlog, packet_payload) ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
 }
 
 bool SendState::may_overdraw(std::size_t packet_payload) const {
@@ -80,13 +79,18 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
   network_->retransmission_budget().on_retransmitted(bytes);
 }
 
-void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end) {
+void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, std::size_t packet_payload,
+                         const std::optional<TurnEnd>& end) {
   SENNIT_ASSERT(stream.acknowledged() <= sent_);
+  // Each sender that told a hub of its one packet would wait in the hub's queue, and be sent a grant that it needs not.
+  const std::uint64_t hidden = withheld_ && fits_one_packet(backlog, packet_payload) ? backlog : 0;
+  has_hidden_backlog_ = hidden != 0;
   backlog += carried_;
   peer_times_next_ = peer_times_next_ && end && end->has_data && end->lone_packet;
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
+  ack.backlog -= hidden;
   ack.spread = spread();
   told_spread_ = ack.spread ? demand : 0;
   const bool starved = backlog != 0 && demand > limit_;

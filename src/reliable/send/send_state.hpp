@@ -43,8 +43,12 @@ class SendState {
   /// flight.
   void insist_on_answer() { must_probe_ = awaits_answer_ = true; }
   /// While withheld, the stream takes no records and only asks for a grant, because the peer may have given the session
-  /// up.
-  void set_withheld(bool withheld) { withheld_ = withheld; }
+  /// up. If its backlog needs no grant, it asks only for an answer.
+  void set_withheld(bool withheld) {
+    // The peer has heard of no backlog, so one that has grown meanwhile must be requested anew.
+    if (withheld_ && !withheld && std::exchange(has_hidden_backlog_, false)) told_demand_ = 0;
+    withheld_ = withheld;
+  }
 
   wire::Timestamp next_timestamp(Time now, std::uint8_t lane = 0);
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
@@ -62,7 +66,8 @@ class SendState {
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
   /// Fills in the sender's fields of an ACK frame. `end` is set if nothing more can be sent until the peer or the
   /// client acts.
-  void describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end);
+  void describe(wire::AckFrame& ack, std::uint64_t backlog, std::size_t packet_payload,
+                const std::optional<TurnEnd>& end);
   /// Starts the probe timeout for a turn whose last packet leaves at `gone`, and that asked for an ACK with `request`.
   void arm_pto(wire::AckRequest request, Time gone);
 
@@ -147,6 +152,9 @@ class SendState {
 
   /// Whether no probe is due, no request is unanswered and no range is lost.
   bool calm() const { return !must_probe_ && request_timestamp_ == 0 && !loss_detector.has_losses(); }
+  bool fits_one_packet(std::uint64_t backlog, std::size_t packet_payload) const {
+    return stream.end() - stream.acknowledged() + backlog <= packet_payload;
+  }
   void detect_lost(Time now);
   /// How long the ACK of our last transmission should take, if the peer is not short of a core.
   Duration time_to_answer() const;
@@ -193,6 +201,7 @@ class SendState {
   /// Whether the probe timeout must run for our next ACK frame until the peer answers it. Set by `insist_on_answer`.
   bool awaits_answer_ = false;
   bool withheld_ = false;
+  bool has_hidden_backlog_ = false;  ///< Whether our latest ACK frame left out a backlog that is only withheld.
 };
 
 }  // namespace sennit::reliable

@@ -405,7 +405,7 @@ void Transmitter::Turn::add_ack(wire::Range range, Carries carries) {
   // In an incast the senders' timers are held back by their pacers.
   end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !tx_.grants_.incast();
   active_.in.describe(ack, tx_.grants_, active_.confirmation.pending(), now_);
-  out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_));
+  out_.describe(ack, backlog_, active_.mtu.lone_payload(), can_go_on() ? std::nullopt : std::optional(end_));
   ack_request_ = ack.ack_request = std::max(ack_request_, ack.ack_request);
   wire::write_ack(tx_.packet_builder_.extend(ack_bytes_), ack, range.begin);
   if (ack.padded_probe || ack.padded_answer) add_padding(range.size());
