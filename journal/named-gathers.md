@@ -25,12 +25,12 @@ With 2,048 senders, 32 to a machine and 400 µs a packet, a gather with room for
 **The goal of 3 s is missed by 0.08 s.** The root's machine and each sender's begin their heartbeats at the same time, so the first round is doubled. Without the root's, 32,767 senders took 1.36 s in place of 1.40, and 1.35 from any peer.
 Putting those off would leave 0.6 s less to outlast an outage, so it was not done. A slower first burst of spot checks would by arithmetic have removed only half of them.
 
-## A repeated gather is far slower
+## A repeated gather was far slower
 
 Without `--first-contact`, the sessions have been idle for 10 s, and are [dormant](../docs/internals/protocol.md). That is the night's usual case once ten steps take over 4.25 s, and nobody had run it at this size.
 **The bundles made it slower than it was.** A dormant sender asks for a grant before it sends anything. So the root has 65,535 waiters, turns most away, and grants each by itself, although one packet needs no grant. The granted packets are then parked, and their grants are repeated.
 
-[dormant-gather.patch](patches/dormant-gather.patch) has two commits on 0ec8b0b1. It came too late for the release.
+Two commits were made on 0ec8b0b1. The first is merged, and [dormant-gather.patch](patches/dormant-gather.patch) has the second.
 
 | seconds, and packets | from any peer | named |
 |---|---|---|
@@ -42,7 +42,7 @@ Without `--first-contact`, the sessions have been idle for 10 s, and are [dorman
 The second commit is for a root that has posted its receives long before (`--first-contact --senders-compute-ms 3000`). Its machine then does the asking, so its word is up to two heartbeats old, and 520 of 1,024 carriers gave up after 1.25 s.
 With 2.1 s none does, and that gather takes 2.99 s in place of 3.55.
 
-With the patch, the tests of `sim`, `reliable`, `messaging` and `conformance` passed, without the mutations, and so did 3,000 fresh fault runs. **What is left:** a test for the second commit, a review of its effect on P4, loss, real processes, and the last 1.2 s, which is the round of questions.
+With both, the tests of `sim`, `reliable`, `messaging` and `conformance` passed, without the mutations, and so did 3,000 fresh fault runs. **What is left:** a test for the second commit, a review of its effect on P4, loss, real processes, and the last 1.2 s, which is the round of questions.
 
 ## Memory
 
