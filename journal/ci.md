@@ -49,7 +49,7 @@ clang-tidy 22 took 53 to 64% of the processor time of clang-tidy 19 on three fil
 
 The aim of 18 minutes is not met. Besides a quicker lint, these levers are left.
 
-1. Record the costs on an idle machine, for the sanitizers and arm64 too, which have no table yet.
+1. Apply [the costs](patches/test-costs.patch) of a later run of 1,956 s, which had little other work beside it. They include the sanitizers' first tables, and have not been tried as a schedule.
 2. Let PyTorch's scenarios go by their measured load, and start fewer interpreters.
 3. Give the cores of the lane that ends first to the other.
 4. ctest gives each freed quarter to the first test that fits, so wide tests can be left for the end. In the first run 84 were.
