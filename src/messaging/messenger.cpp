@@ -1,9 +1,5 @@
 #include "messaging/messenger.hpp"
 
-#include <map>
-#include <set>
-
-#include "base/replaced_incarnations.hpp"
 #include "messaging/mechanisms.hpp"
 #include "messaging/memory/disowning.hpp"
 #include "messaging/record_input.hpp"
@@ -15,6 +11,7 @@ struct Messenger::Parts : Mechanisms {
   using Mechanisms::Mechanisms;
 
   Disowning disowning{peer_states, buffers, requests, matcher.receives()};
+  Restarts restarts{*this};
 
   [[gnu::noinline]] void take_any(PeerState& peer_state, ConstBytes header, std::size_t payload_size,
                                   ConstBytes first) {
@@ -41,15 +38,9 @@ struct Messenger::Parts : Mechanisms {
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
-    const bool was_old = was_pinged && (reason == Errc::peer_restarted || !successor_met.contains(peer));
-    if (was_old && !only_suspected.contains(peer)) matcher.drop_orphans(peer_state);
-    if (was_old || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
+    restarts.judge_messages(peer_state, reason, was_pinged);
     const std::uint64_t lost_injects = forget_session(peer_state);
-    // The next session may be with an incarnation that has died too, if its handshake was delayed.
-    const bool may_be_stale = reason == Errc::peer_restarted || reason == Errc::session_reset;
-    const bool has_left = reason == Errc::peer_closed || reason == Errc::peer_exited;
-    const bool asks_address = pinged_beyond_session.erase(peer) != 0 && has_left;
-    if (was_pinged && (may_be_stale || asks_address)) (void)initiator.ping(peer);
+    restarts.repeat_ping(peer, reason, was_pinged);
     return lost_injects;
   }
 
@@ -68,38 +59,6 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
-  /// Whether a read, write or atomic is pending for the peer, and nothing has been sent to it yet.
-  bool has_unsent_accesses(PeerIndex peer) {
-    const PeerState* peer_state = peer_states.find(peer);
-    if (peer_state == nullptr || !Requests::all_unsent(*peer_state)) return false;
-    std::uint32_t accesses = peer_state->requests.pending[1];
-    for (const Request* each = peer_state->requests[Stage::rma].front(); each != nullptr; each = each->hook.next)
-      accesses -= each->ping != Ping::no ? 1 : 0;
-    return accesses != 0;
-  }
-
-  /// Call before anything of the peer's is used. It may have been sent after another domain met the peer's successor.
-  void heed_replacements(PeerIndex peer) {
-    if (unannounced_replacements != replacements_seen) [[unlikely]] {
-      end_sessions_with_replaced(peer);
-    }
-  }
-
-  [[gnu::noinline, gnu::cold]] void end_sessions_with_replaced(PeerIndex peer) {
-    replacements_seen = unannounced_replacements;
-    if (on_replacements && on_replacements(peer)) peer_states.abort(peer, Errc::peer_restarted);
-  }
-
-  std::uint32_t replacements_seen = 0;  ///< The value of `unannounced_replacements` at the last record.
-  std::function<bool(PeerIndex)> on_replacements;
-  /// For accesses that wait for a session, the incarnation that was meant when they were posted, if that has changed.
-  /// It is 0 if they meant several.
-  std::map<PeerIndex, std::uint64_t> pinned_accesses;
-  /// The peers whose last ping was for a restart that the application only suspected.
-  std::set<PeerIndex> only_suspected;
-  /// The peers whose last ping was for a restart whose new incarnation had been met. It may fail since that has ended.
-  std::set<PeerIndex> successor_met;
-  std::set<PeerIndex> pinged_beyond_session;
   /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
   std::uint64_t lost_while_closing = 0;
 };
@@ -111,10 +70,6 @@ Messenger::Messenger(const Settings& settings, Statistics& statistics, const Reg
 Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->peer_states.attach(transport); }
-
-void Messenger::on_replacements(std::function<bool(PeerIndex)> end_sessions) {
-  parts_->on_replacements = std::move(end_sessions);
-}
 
 void Messenger::apply(const EndpointOptions& options) {
   if (options.deepest_queues) {
@@ -172,8 +127,6 @@ bool Messenger::is_overtaken(void* context, PeerIndex from, Claim place) {
 
 Claim Messenger::next_claim() const { return parts_->matcher.receives().next_claim(); }
 
-void Messenger::messages_precede_restart(PeerIndex peer) { parts_->matcher.returned().note_restart(peer); }
-
 void Messenger::move_returned_messages(PeerIndex from, PeerIndex to) { parts_->matcher.returned().move(from, to); }
 
 bool Messenger::keeps_messages_of(PeerIndex peer) const {
@@ -183,63 +136,7 @@ bool Messenger::keeps_messages_of(PeerIndex peer) const {
   return parts_->peer_states.inspect(peer, has_unexpected);
 }
 
-void Messenger::restart_suspected(PeerIndex peer) {
-  parts_->only_suspected.insert(peer);
-  parts_->successor_met.erase(peer);
-}
-
-void Messenger::told_of_restart(PeerIndex peer, LastMet last_met) {
-  parts_->only_suspected.erase(peer);
-  parts_->successor_met.erase(peer);
-  const bool is_successor = last_met == LastMet::successor || last_met == LastMet::unidentified;
-  if (is_successor) parts_->successor_met.insert(peer);
-  PeerState* peer_state = parts_->peer_states.find(peer);
-  if (peer_state == nullptr) return;
-  if (is_successor) {
-    parts_->matcher.drop_earlier_orphans(*peer_state);
-  } else {
-    parts_->matcher.drop_orphans(*peer_state);
-  }
-  if (last_met == LastMet::old) UnexpectedMessages::disown(*peer_state);
-  parts_->peer_states.tidy(*peer_state);
-}
-
-void Messenger::ping_beyond_session(PeerIndex peer) { parts_->pinged_beyond_session.insert(peer); }
-
-void Messenger::successor_found(PeerIndex peer) {
-  if (parts_->requests.is_pinging(peer)) parts_->successor_met.insert(peer);
-}
-
-void Messenger::pin_accesses(PeerIndex peer, std::uint64_t incarnation) {
-  if (incarnation == 0 || !parts_->has_unsent_accesses(peer)) return;
-  std::uint64_t& pinned = parts_->pinned_accesses.try_emplace(peer, incarnation).first->second;
-  if (pinned != incarnation) pinned = 0;
-}
-
-void Messenger::incarnation_met(PeerIndex peer, std::uint64_t met, std::uint64_t meant) {
-  const auto pinned = parts_->pinned_accesses.extract(peer);
-  if (met == meant && (!pinned || pinned.mapped() == met)) return;
-  if (PeerState* peer_state = parts_->peer_states.find(peer)) Initiator::keep_from_chosen_keys(*peer_state);
-}
-
-void Messenger::fail_waiting_accesses(PeerIndex peer) {
-  if (!parts_->has_unsent_accesses(peer)) return;
-  PeerState& peer_state = *parts_->peer_states.find(peer);
-  const bool was_pinged = parts_->requests.fail_all(peer_state, Errc::peer_restarted) != 0;
-  parts_->peer_states.tidy(peer_state);
-  if (was_pinged) (void)parts_->initiator.ping(peer);
-}
-
-// The event counts the injects that have failed with the accesses to the old incarnation.
-void Messenger::report_restart(PeerIndex peer) {
-  PeerEvent event{.kind = PeerEvent::Kind::restarted};
-  if (PeerState* peer_state = parts_->peer_states.find(peer)) {
-    event.lost_injects = peer_state->requests.lost_injects;
-    peer_state->requests.lost_injects = 0;
-    if (event.lost_injects != 0) parts_->peer_states.tidy(*peer_state);
-  }
-  parts_->sink.peer_changed(event, peer);
-}
+Restarts& Messenger::restarts() { return parts_->restarts; }
 
 std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
 
@@ -374,7 +271,7 @@ void Messenger::released(std::uint64_t loan) {
   PeerStates& peer_states = parts_->peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
-  parts_->heed_replacements(peer);
+  parts_->restarts.heed_replacements(peer);
   if (parts_->matcher.deliveries().has_doubts()) [[unlikely]] {
     parts_->matcher.deliveries().heard_from(*peer_state);
   }
@@ -386,7 +283,7 @@ void Messenger::released(std::uint64_t loan) {
 
 Landing Messenger::landing(PeerIndex peer) {
   PeerState* peer_state = parts_->peer_states.find(peer);
-  parts_->heed_replacements(peer);
+  parts_->restarts.heed_replacements(peer);
   return peer_state ? RecordInput(*parts_, *peer_state).landing() : Landing{nullptr, kMaxRecordPayload};
 }
 
@@ -443,11 +340,7 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
-  if (!new_incarnation) return;
-  parts_->matcher.returned().note_restart(peer);
-  if (parts_->requests.is_pinging(peer) && parts_->successor_met.erase(peer) != 0)
-    parts_->matcher.drop_orphans(*parts_->peer_states.find(peer));
-  report_restart(peer);
+  if (new_incarnation) parts_->restarts.successor_opened(peer);
 }
 
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
@@ -456,7 +349,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
                              reason == Errc::peer_restarted;
   if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
-  parts_->pinned_accesses.erase(peer);
+  parts_->restarts.unpin_accesses(peer);
   parts_->responder.forget_peer(peer);
   parts_->requests.unbar_fences(peer);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);

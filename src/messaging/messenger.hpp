@@ -3,11 +3,11 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <vector>
 
 #include "messaging/pending.hpp"
+#include "messaging/restarts.hpp"
 #include "messaging/rma/region_table.hpp"
 #include "messaging/sink.hpp"
 #include "messaging/transfer/inject_ledger.hpp"
@@ -43,9 +43,6 @@ class Messenger final : public TransportClient {
   /// Connects the transport. Call it once, before all else. With several transports, pass a router that picks one by
   /// peer.
   void attach(TransportNotes& transport);
-  /// Has `end_sessions` called before a peer's record is used, if `unannounced_replacements` has changed. It must abort
-  /// the sessions with replaced incarnations, and return whether that peer's was one.
-  void on_replacements(std::function<bool(PeerIndex)> end_sessions);
   /// Applies the options that concern messaging. Call it before the first post, or never.
   void apply(const EndpointOptions& options);
 
@@ -69,37 +66,12 @@ class Messenger final : public TransportClient {
   bool is_overtaken(void* context, PeerIndex from, Claim place);
   /// A claim that is higher than that of every message that has arrived so far.
   Claim next_claim() const;
-  /// Call when the application says that the peer has restarted, if the endpoint cannot have met the new incarnation.
-  void messages_precede_restart(PeerIndex peer);
-  /// Call when it has restarted at another address, so that its number still finds the messages that were put back.
+  /// Call when a peer has restarted at another address, so that its number still finds the messages that were put back.
   void move_returned_messages(PeerIndex from, PeerIndex to);
   /// Whether any message of the peer's has yet to match for the first time.
   bool keeps_messages_of(PeerIndex peer) const;
-  /// Which incarnation of a restarted peer the endpoint has last met. One that is `unidentified` may be the old or the
-  /// new. Its messages stay, like a successor's, unless another answers the `ping` that must follow.
-  enum class LastMet { unknown, old, successor, unidentified };
-  /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
-  /// sessions, but for the successor's. The present session's go with it if it is old, or is unknown and fails a
-  /// `ping`.
-  void told_of_restart(PeerIndex peer, LastMet last_met = LastMet::unknown);
-  /// Call after that if a session is open, and messages wait for the answer. If that session's peer has closed or
-  /// exited, another may be at its address already, so the `ping` is then repeated once.
-  void ping_beyond_session(PeerIndex peer);
-  /// Call if the session that has just opened may be with that successor. It may close before it answers the `ping`.
-  void successor_found(PeerIndex peer);
-  /// Call in place of `told_of_restart` if the application cannot tell. Adopted messages stay, even if their session
-  /// fails the `ping`.
-  void restart_suspected(PeerIndex peer);
-  /// Call before the peer comes to mean another than this incarnation, so that the reads, writes and atomics that wait
-  /// for a session still mean this one. 0 means any.
-  void pin_accesses(PeerIndex peer, std::uint64_t incarnation);
-  /// Call after `session_opened`. Unless the accesses that have waited mean the incarnation that was met, they reach no
-  /// region whose key was chosen.
-  void incarnation_met(PeerIndex peer, std::uint64_t met, std::uint64_t meant);
-  /// If an access waits for the session that has just opened, fails all that waits with `peer_restarted`.
-  void fail_waiting_accesses(PeerIndex peer);
-  /// Raises the event `restarted`. Call it for a restart that `session_opened` does not tell of.
-  void report_restart(PeerIndex peer);
+  /// What the application and the sessions have told of peers' restarts.
+  Restarts& restarts();
   /// See `Answers::send_held`.
   void send_held_answers();
   /// See `Initiator::take_revoker`.

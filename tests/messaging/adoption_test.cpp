@@ -120,7 +120,7 @@ TEST_F(Adoption, OnlyTheProgramsWordOfARestartDropsThem) {
   expect_next(second);
 
   ASSERT_EQ(peek(PeekAction::claim), Errc::ok);
-  b()->told_of_restart(kA);
+  b()->restarts().told(kA);
   ASSERT_OK(b()->receive_claimed(claim, got, {.context = context(1)}));
   EXPECT_EQ(outcome(b(), 1).status, Errc::peer_restarted);
   EXPECT_EQ(peek(), Errc::no_message);
@@ -129,7 +129,7 @@ TEST_F(Adoption, OnlyTheProgramsWordOfARestartDropsThem) {
 TEST_F(Adoption, ARestartThatIsOnlySuspectedKeepsThemThoughItsPingFails) {
   inject(first);
   ASSERT_TRUE(hands_over());
-  b()->restart_suspected(kA);
+  b()->restarts().suspected(kA);
   ASSERT_OK(b()->ping(kA));
   end_session();
   expect_next(first);

@@ -263,7 +263,7 @@ TEST_F(PutBack, TheMessagesOfTwoIncarnationsKeepTheirOrder) {
   const Completion old_message = receive(), new_message = receive();
   ASSERT_OK(put_back(old_message));
   ASSERT_OK(put_back(new_message));
-  b()->told_of_restart(kA);
+  b()->restarts().told(kA);
   EXPECT_EQ(receive().data, 1);
   EXPECT_EQ(receive().data, 2);
   EXPECT_TRUE(nothing_is_left());
@@ -277,8 +277,8 @@ TEST_F(PutBack, EveryMessageOutlivesTheApplicationsWordThatItsSenderHasRestarted
   ASSERT_OK(b()->peek(kA, 1, PeekAction::claim, {.context = context(2)}));
   const Claim claim = outcome(b(), 2).claim;
   world().cut(kA, kB, Errc::peer_exited);
-  b()->messages_precede_restart(kA);
-  b()->told_of_restart(kA);
+  b()->restarts().messages_precede(kA);
+  b()->restarts().told(kA);
 
   ASSERT_OK(put_back(late));
   ASSERT_OK(b()->receive_claimed(claim, bytes_of(got), {.context = context(3)}));

@@ -41,7 +41,7 @@ struct Replacements {
   }
 };
 
-using LastMet = messaging::Messenger::LastMet;
+using LastMet = messaging::Restarts::LastMet;
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
 /// ever sent to us, has an index and no number.

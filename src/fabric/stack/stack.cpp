@@ -51,7 +51,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
           [this](PeerIndex peer, Router::Met met) { session_opened(peer, met); },
           [this](PeerIndex peer) { keep_acquaintance(peer); }) {
   messenger_.attach(router_);
-  messenger_.on_replacements([this](PeerIndex peer) {
+  messenger_.restarts().on_replacements([this](PeerIndex peer) {
     const bool is_ended = serves_replaced(peer);
     end_sessions_with_replaced();
     return is_ended;
@@ -312,15 +312,15 @@ void Stack::session_opened(PeerIndex peer, Router::Met met) {
   if (!present) return;
   const bool was_outdated = peers_->is_outdated(peer);
   peers_->note_met(peer, present->incarnation);
-  messenger_.incarnation_met(peer, present->incarnation, peers_->keys_meant_at(peer));
+  messenger_.restarts().incarnation_met(peer, present->incarnation, peers_->keys_meant_at(peer));
   if (is_first_since_naming && peers_->meant_at(peer) != present->incarnation) {
     // Only once, or a program that opens a new endpoint after each failure would never reach the successor.
-    if (!was_outdated) messenger_.fail_waiting_accesses(peer);
-    if (met != Router::Met::successor) messenger_.report_restart(peer);
+    if (!was_outdated) messenger_.restarts().fail_waiting_accesses(peer);
+    if (met != Router::Met::successor) messenger_.restarts().report(peer);
   }
   const auto sought = successors_.find(peer);
   if (sought != successors_.end() && (sought->second == 0 || sought->second == present->incarnation))
-    messenger_.successor_found(peer);
+    messenger_.restarts().successor_found(peer);
 }
 
 void Stack::keep_acquaintance(PeerIndex peer) {
@@ -329,13 +329,14 @@ void Stack::keep_acquaintance(PeerIndex peer) {
 }
 
 void Stack::pin_accesses(PeerIndex peer) {
-  if (router_.in_contact(peer) && !present_at(peer)) messenger_.pin_accesses(peer, peers_->keys_meant_at(peer));
+  if (router_.in_contact(peer) && !present_at(peer))
+    messenger_.restarts().pin_accesses(peer, peers_->keys_meant_at(peer));
 }
 
 void Stack::renamed(PeerIndex peer) {
   const std::optional<Acquaintance> present = present_at(peer);
   if (!router_.has_met(peer) || (present && present->incarnation == peers_->meant_at(peer))) return;
-  if (present) messenger_.report_restart(peer);
+  if (present) messenger_.restarts().report(peer);
   renamed_.insert(peer);
 }
 
@@ -392,14 +393,14 @@ void Stack::fence_old_incarnation(const Restart& restart) {
   if (!calls) router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
-    if (peer != now_at || (last_met != LastMet::successor && !pings)) messenger_.messages_precede_restart(peer);
+    if (peer != now_at || (last_met != LastMet::successor && !pings)) messenger_.restarts().messages_precede(peer);
     if (restart.is_only_suspected) {
-      messenger_.restart_suspected(peer);
+      messenger_.restarts().suspected(peer);
     } else {
-      messenger_.told_of_restart(peer, peer != now_at ? LastMet::old : last_met);
+      messenger_.restarts().told(peer, peer != now_at ? LastMet::old : last_met);
     }
   }
-  if (calls && present_at(now_at)) messenger_.ping_beyond_session(now_at);
+  if (calls && present_at(now_at)) messenger_.restarts().ping_beyond_session(now_at);
   if (pings && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
 }
 

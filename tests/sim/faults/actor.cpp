@@ -169,7 +169,7 @@ void Actor::tell_of(const Incarnation& restarted) {
   world_.trace.say("{} is told of {}", incarnation_.name(), restarted.name());
   told_of_.push_back(&restarted);
   named_[restarted.node] = 0;
-  process_.messenger().told_of_restart(process_.peer(restarted.node));
+  process_.messenger().restarts().told(process_.peer(restarted.node));
   process_.messenger().ping(process_.peer(restarted.node)).check();
   process_.posted();
 }
