@@ -87,8 +87,7 @@ With `hub-cost --first-sender 64 --receives 256 --gap-ms 300 --rounds 3` on five
 Each direction's key still comes from both nonces and both incarnations. The question that is skipped only chooses between shared memory and the network, and its answer for a foreign address was always the network:
 an endpoint binds its address before it listens. The one exception is an address that has been taken from the machine since. A peer at another of its addresses then tries the network and fails, unless the other speaks first.
 
-**Not done.** If a join takes over 8.5 s, no introduction can be shown to be young enough, and every first contact takes the challenge. A tighter bound needs an event that follows the table's arrival
-at the receiver and precedes the sender's first packet, such as a barrier in `join`.
+A join of over 8.5 s [used to turn introductions off](late-introductions.md).
 
 ## The checks
 

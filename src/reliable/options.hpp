@@ -7,6 +7,7 @@
 
 #include "base/credentials.hpp"
 #include "base/interface.hpp"
+#include "base/milestones.hpp"
 #include "base/obstacles.hpp"
 #include "base/secret.hpp"
 #include "lanes/crew.hpp"
@@ -37,6 +38,8 @@ struct Options {
   std::function<std::uint64_t(PeerIndex)> named_incarnation = [](PeerIndex) { return std::uint64_t{0}; };
   /// Returns a time by which the application had given all that `named_incarnation` returns.
   std::function<Time()> named_by = [] { return Time{}; };
+  /// Returns the milestones that this endpoint shares with its peers, or null.
+  std::function<const Milestones*()> milestones = [] { return nullptr; };
   /// Returns whether an incarnation has been replaced. It is then refused, and told so.
   std::function<bool(std::uint64_t)> is_replaced = [](std::uint64_t) { return false; };
   /// Returns the seat that our hellos show.

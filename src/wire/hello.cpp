@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/milestones.hpp"
 #include "wire/cursor.hpp"
 #include "wire/envelope.hpp"
 
@@ -16,6 +17,25 @@ constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
 constexpr unsigned kIntroduction = 0x80;
+
+// The field of the echoed timestamp may instead hold this flag, a milestone's id, and the time since in coarse ticks.
+constexpr std::uint64_t kHasMilestone = std::uint64_t{1} << (8 * kTimestampBytes - 1);
+constexpr int kCoarseBits = 8 * kTimestampBytes - 1 - Milestone::kIdBits;
+constexpr std::uint64_t kMostCoarseTicks = (1 << kCoarseBits) - 1, kTicksInCoarse = 4096;
+
+std::uint64_t echo_field(const Hello& hello) {
+  if (!hello.introduction || hello.milestone == 0) return hello.echo_timestamp;
+  return kHasMilestone | std::uint64_t{hello.milestone} << kCoarseBits |
+         std::min(hello.echo_timestamp / kTicksInCoarse, kMostCoarseTicks);
+}
+
+void read_echo_field(Reader& reader, Hello& hello) {
+  const std::uint64_t field = Reader(reader).get<kTimestampBytes>();
+  hello.echo_timestamp = read_timestamp(reader);
+  if (!hello.introduction || (field & kHasMilestone) == 0) return;
+  hello.milestone = static_cast<std::uint32_t>((field & ~kHasMilestone) >> kCoarseBits);
+  hello.echo_timestamp = (field & kMostCoarseTicks) * kTicksInCoarse;
+}
 
 bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
@@ -46,7 +66,7 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
       .put<kTimestampBytes>(hello.timestamp)
-      .put<kTimestampBytes>(hello.echo_timestamp)
+      .put<kTimestampBytes>(echo_field(hello))
       .put(hello.from)
       .put<8>(hello.seat)
       .put<2>(shortened(hello.to).port)
@@ -80,7 +100,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();
   hello.timestamp = read_timestamp(reader);
-  hello.echo_timestamp = read_timestamp(reader);
+  read_echo_field(reader, hello);
   hello.from = reader.get_address();
   hello.seat = reader.get<8>();
   hello.to = {.ip = {}, .port = static_cast<std::uint16_t>(reader.get<2>())};

@@ -27,8 +27,9 @@ struct Hello {
   EndpointAge age{};
   Timestamp timestamp = 0;
   /// The timestamp of the receiver's hello that this one answers. In an introduction, the ticks for which the sender
-  /// has known the receiver's incarnation.
+  /// has known the receiver's incarnation, or else since it left `milestone`. Those may be rounded down.
   Timestamp echo_timestamp = 0;
+  std::uint32_t milestone = 0;  ///< In an introduction, the id of the `Milestone` from which it counts, or 0.
   Address from;
   Address to;                      ///< It travels `shortened`.
   std::uint16_t packet_bytes = 0;  ///< The largest packet that the sender can take. It travels as an even number.

@@ -20,6 +20,16 @@ struct OldPackets : ::testing::TestWithParam<bool> {
     learner.named = other.incarnation;
     wire.now = learner.named_by = kStart + kTimeout - 10us;
   }
+  /// After a minute, `a` is told of `b`. Then both pass a barrier, in which `b` waits for so long.
+  void join_late(Duration wait) {
+    wire.run(a, b, 1min);
+    a.named = b.incarnation;
+    a.named_by = wire.now;
+    b.milestones.enter(0, 0, wire.now);
+    wire.run(a, b, wait);
+    a.milestones.leave(a.milestones.enter(0, 0, wire.now), wire.now);
+    wire.run(a, b, 1min);
+  }
   void suspend(Side& side, Duration span) {
     wire.now += span;
     side.suspended += span;
@@ -157,6 +167,31 @@ TEST_P(OldPackets, AnEndpointThatLearntOfItsPeersLateMakesNoIntroduction) {
   a.named_by = wire.now;
   EXPECT_TRUE(deliver(a, b, 100, 70us));
   EXPECT_EQ(a.statistics.introductions, 0U);
+  EXPECT_TRUE(a.endings.empty());
+}
+
+TEST_P(OldPackets, AfterABarrierItDoesAgain) {
+  join_late(1s);
+  EXPECT_EQ(taken_after(kTimeout - 1100ms), 100U);
+}
+
+TEST_P(OldPackets, AnIntroductionThatCountsFromABarrierIsRefusedAfterThePeerTimeout) {
+  join_late(0s);
+  EXPECT_EQ(taken_after(kTimeout + 10ms), 0U);
+  EXPECT_EQ(a.statistics.introductions, 1U);
+}
+
+TEST_P(OldPackets, ASuspensionOfItsReceiverCountsTowardsThat) {
+  join_late(0s);
+  EXPECT_EQ(taken_after(kTimeout + 10ms, kTimeout), 0U);
+}
+
+TEST_P(OldPackets, AnIntroductionThatCountsFromAnUnknownBarrierCostsOneRoundTrip) {
+  join_late(0s);
+  b.milestones.enter(0, 1, wire.now);
+  a.milestones.leave(a.milestones.enter(1, 1, wire.now), wire.now);
+  EXPECT_TRUE(deliver(a, b, 100, 70us));
+  EXPECT_EQ(b.statistics.dropped_no_session, 1U);
   EXPECT_TRUE(a.endings.empty());
 }
 

@@ -37,6 +37,7 @@ class Side final : public test::Mailbox, public TransportClient {
                                 .born = kStart,
                                 .named_incarnation = [this](PeerIndex) { return named; },
                                 .named_by = [this] { return named_by; },
+                                .milestones = [this] { return &milestones; },
                                 .is_replaced = [this](std::uint64_t other) { return other == replaced; },
                                 .time_suspended = [this] { return suspended + set_forward; },
                                 .time_reached = [this] { return reached; },
@@ -106,6 +107,7 @@ class Side final : public test::Mailbox, public TransportClient {
   const std::uint64_t incarnation;
   std::uint64_t named = 0;  ///< The incarnation that it takes its peer to have, if any.
   Time named_by = kStart;
+  Milestones milestones{1};
   std::uint64_t replaced = 0;  ///< An incarnation that it knows to have been replaced, if any.
   Duration suspended{};        ///< For how long its clock has stood still. It is behind the wire's by that much.
   Duration set_forward{};      ///< How far its wall clock has been set forward, which looks the same to it.

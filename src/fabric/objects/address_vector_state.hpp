@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/credentials.hpp"
+#include "base/milestones.hpp"
 #include "base/replaced_incarnations.hpp"
 #include "fabric/objects/admission.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -121,6 +122,9 @@ class AddressVectorState : public InDomain,
   bool admits(std::optional<PeerIndex> index, const Credentials& shown) const;
   /// When an incarnation was last given.
   Time named_by() const { return named_by_; }
+  /// Those of the job whose ranks are listed here, or null.
+  const Milestones* milestones() const { return milestones_.get(); }
+  void set_milestones(std::shared_ptr<const Milestones> milestones) { milestones_ = std::move(milestones); }
 
   /// The addresses, old and new, of all peers that were said to have restarted.
   const std::set<PeerIndex>& restarts() const { return restarts_; }
@@ -206,6 +210,7 @@ class AddressVectorState : public InDomain,
   /// ordinary peer takes no memory here.
   PerPeer<std::optional<std::uint64_t>> first_met_;
   Time named_by_{};
+  std::shared_ptr<const Milestones> milestones_;
   std::set<PeerIndex> restarts_, lost_numbers_;
   /// The incarnations that this vector's `restarted` has refused: for good, and until they are named.
   std::set<std::uint64_t> replaced_, unidentified_;

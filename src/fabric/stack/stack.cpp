@@ -135,6 +135,7 @@ void Stack::open_datagrams() {
       .named_incarnation =
           [this](PeerIndex peer) { return peers_->is_outdated(peer) ? 0 : peers_->incarnation_of(peer); },
       .named_by = [this] { return peers_->named_by(); },
+      .milestones = [this] { return peers_->milestones(); },
       .is_replaced = is_replaced,
       .seat = [this] { return peers_->own_seat(); },
       .admits = std::bind_front(&Stack::admits, this),

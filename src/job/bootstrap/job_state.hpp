@@ -92,11 +92,18 @@ struct JobState {
       return state.regions.closed_keys().has_reported_failure();
     });
   }
-  /// Hands the control endpoint over to the collectives.
+  /// Hands the control endpoint over to the collectives. Call it once all ranks are listed.
   void start_collectives(collectives::Detector detector) {
+    const auto milestones = with_domain([&](fabric::DomainState&) {
+      const auto& listed = fabric::Access::state(peers);
+      const auto shared = std::make_shared<Milestones>(listed->incarnation_of(listed->index_of(Peer(0)).value()));
+      listed->set_milestones(shared);
+      fabric::Access::state(control->peers())->set_milestones(shared);
+      return shared;
+    });
     collectives = make_process_bound<collectives::Runtime>(collectives::Runtime::Resources{
         domain, control->endpoint(), control->peers(), control->queue(),
-        [this](const Completion& completion) { control->complete(completion); }, detector});
+        [this](const Completion& completion) { control->complete(completion); }, detector, milestones, size});
   }
 
   const OwningProcess owner;

@@ -113,6 +113,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
                                    const OnWait& on_wait) {
   Lock lock = enter();
   options.deferred = &computations_;
+  const std::optional<Milestone> milestone = enter_milestone(group, collective);
   std::shared_ptr<Call> call =
       start_call(group, referring_to(collective.reduction.combine, collective), std::move(options));
   if (driving_) hand_looks_over();
@@ -122,6 +123,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   if (channel_.may_hold_sends()) advance(lock, Duration::zero());
   fabric::ProgramWatch& program = fabric::Access::state(stop_)->domain().program;
   if (!call->failure()) {
+    if (milestone) resources_.milestones->leave(*milestone, now());
     program.note_joint_step();
     return call;
   }
@@ -141,6 +143,15 @@ std::shared_ptr<Call> Runtime::start_call(Communicator& group, const Collective&
   if (!closed_) resources_.endpoint.close(Duration::zero());
   wake_waiters();
   throw;
+}
+
+std::optional<Milestone> Runtime::enter_milestone(const Communicator& group, const Collective& collective) const {
+  using enum Collective::Kind;
+  const bool has_part_of_each = (collective.kind == all_reduce || collective.kind == all_gather) &&
+                                collective.out.size_bytes() != 0 && collective.counts.empty();
+  if (group.layout().size() != resources_.job_size || (collective.kind != barrier && !has_part_of_each))
+    return std::nullopt;
+  return resources_.milestones->enter(static_cast<std::uint64_t>(group.context()), group.next_sequence(), coarse_now());
 }
 
 void Runtime::wait_interruptibly(Lock& lock, Communicator& group, Call& call, const OnWait& on_wait) {
@@ -201,7 +212,9 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
         Lock waiting(self->mutex_);
         if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
       });
-  std::function<void(const Call&)> complete = [this, promise, operation](const Call& done) {
+  const std::optional<Milestone> milestone = enter_milestone(group, collective);
+  std::function<void(const Call&)> complete = [this, promise, operation, milestone](const Call& done) {
+    if (milestone && !done.failure()) resources_.milestones->leave(*milestone, now());
     if (operation) ended_operations_.splice(ended_operations_.end(), operations_, *operation);
     Status status;
     if (const auto& failure = done.failure()) {

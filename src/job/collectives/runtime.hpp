@@ -18,6 +18,7 @@
 
 #include "base/at_exit.hpp"
 #include "base/fork.hpp"
+#include "base/milestones.hpp"
 #include "job/collectives/endpoint_channel.hpp"
 #include "job/collectives/engine.hpp"
 #include "sennit/group.hpp"
@@ -36,6 +37,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     /// Takes the completions of what others posted on the endpoint, with tags that are not `is_collective`.
     std::function<void(const Completion&)> other_completions;
     Detector detector = Detector::watchdog;
+    /// If set, it is told of those calls of groups with `job_size` members which wait for all of them.
+    std::shared_ptr<Milestones> milestones{};
+    std::size_t job_size = 0;
   };
 
   explicit Runtime(Resources resources);
@@ -91,6 +95,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
   Lock enter();
   std::shared_ptr<Call> start_call(Communicator& group, const Collective& collective, CallOptions options);
+  /// Call before `start_call`. Returns nothing unless the call is a milestone.
+  std::optional<Milestone> enter_milestone(const Communicator& group, const Collective& collective) const;
   void wait_interruptibly(Lock& lock, Communicator& group, Call& call, const OnWait& on_wait);
   /// As `advance`, for a thread that waits for this call. It releases the call if that is due.
   void advance_call(Lock& lock, Communicator& group, Call& call, Duration timeout);

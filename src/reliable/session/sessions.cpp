@@ -20,6 +20,11 @@ SipHash keyed_hash(const Secret& job_key, std::string_view purpose) {
   return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
 }
 
+/// By how much older than it is a peer's introduction would seem to us, if it counted from there and left when we did.
+Duration looseness(const Milestone& origin, Time now) {
+  return origin.left - origin.entered + (now - origin.left) / kPartsPerDrift;
+}
+
 }  // namespace
 
 Sessions::Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers)
@@ -97,17 +102,22 @@ std::optional<PeerIndex> Sessions::connecting_with(std::uint64_t nonce) const {
   });
 }
 
-Time Sessions::challenged_at(const wire::Hello& hello) const {
-  if (hello.introduction) {
-    const Duration known_for = wire::time_of(hello.echo_timestamp).time_since_epoch();
-    return options_.born + known_for - known_for / kPartsPerDrift;
-  }
-  return wire::time_of(hello.echo_timestamp);
+// An introduction counts by the peer's clock, from a moment that is known to have followed one of ours.
+Time Sessions::earliest_sent(const wire::Hello& hello) const {
+  if (!hello.introduction) return age_clock_.earliest(challenged_at(hello));
+  const Milestones* milestones = hello.milestone != 0 ? options_.milestones() : nullptr;
+  const std::optional<Time> entered = milestones != nullptr ? milestones->entered_at(hello.milestone) : std::nullopt;
+  if (hello.milestone != 0 && !entered) return options_.born;  // Its count may have begun before our birth.
+  const Duration since = wire::time_of(hello.echo_timestamp).time_since_epoch();
+  return (entered ? age_clock_.earliest(*entered) : options_.born) + since - since / kPartsPerDrift;
 }
 
-// The two clocks agreed at our birth, and an introduction counts from there by the peer's.
-Time Sessions::earliest_sent(const wire::Hello& hello) const {
-  return hello.introduction ? challenged_at(hello) : age_clock_.earliest(challenged_at(hello));
+// Only the peer knows how long it has waited in a collective. So the naming is preferred while it leaves time enough.
+Milestone Sessions::origin(Time now) const {
+  const Milestone naming{.entered = options_.born, .left = options_.named_by()};
+  const Milestones* milestones = looseness(naming, now) >= age_limit() / 2 ? options_.milestones() : nullptr;
+  const std::optional<Milestone> last = milestones != nullptr ? milestones->last_left() : std::nullopt;
+  return last && looseness(*last, now) < looseness(naming, now) ? *last : naming;
 }
 
 void Sessions::read_clock(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -161,8 +171,7 @@ std::optional<wire::Hello> Sessions::foresee_answer(PeerIndex peer, Time now) {
   if (named == 0 || session.needs_challenge || options_.is_replaced(named)) return std::nullopt;
   // The processes of a job are of much the same age. If we could not take the peer's introduction, it will not take
   // ours.
-  if (options_.named_by() - options_.born + (now - options_.named_by()) / kPartsPerDrift >= age_limit())
-    return std::nullopt;
+  if (looseness(origin(now), now) >= age_limit()) return std::nullopt;
   return wire::Hello{.nonce = nonce_for(seed_of(named, peers_.address_of(peer)), own_address_, 0),
                      .echo = next_nonce(peer, session),
                      .incarnation = named,
@@ -224,7 +233,8 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
   const Session& session = sessions_[peer];
   const bool open = session.state == Session::State::open;
   const bool introduces = open && session.active != nullptr && session.active->confirmation.introduces();
-  const Duration known_for = std::max(now - options_.named_by(), Duration::zero());
+  const Milestone from = introduces ? origin(now) : Milestone{};
+  const Duration since = std::max(now - from.left, Duration::zero());
   return {.nonce = open ? session.nonce : next_nonce(peer, session),
           .echo = open ? session.peer_nonce : 0,
           .next_nonce = open ? next_nonce(peer, session) : 0,
@@ -232,7 +242,8 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .seat = options_.seat(),
           .age = age_clock_.present(now) - options_.born,
           .timestamp = wire::Hello::stamp(now, false),
-          .echo_timestamp = introduces ? wire::timestamp_of(Time(known_for)) : peer_timestamp,
+          .echo_timestamp = introduces ? wire::timestamp_of(Time(since)) : peer_timestamp,
+          .milestone = from.id,
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),

@@ -22,6 +22,7 @@
 //
 // An introduction has no timestamp to echo. It says instead for how long its sender has known the receiver's
 // incarnation. The receiver has lived for at least that long, so that bounds the introduction's age as an echo would.
+// Where that bound has become loose, it counts from a barrier of the job instead: see base/milestones.hpp.
 #pragma once
 
 #include <cstdint>
@@ -115,9 +116,8 @@ class Sessions {
   /// The peer to which we are sending first hellos or introductions that bear this nonce of ours, if there is one.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
 
-  /// The earliest time at which the hello can have been sent. Unless it is an introduction, that is when we sent the
-  /// one that it answers.
-  Time challenged_at(const wire::Hello& hello) const;
+  /// When we sent the hello that this one answers. It must not be an introduction.
+  static Time challenged_at(const wire::Hello& hello) { return wire::time_of(hello.echo_timestamp); }
   /// What is known of the peer's clock in the present session.
   PeerClock& clock_of(PeerIndex peer) { return clocks_[peer]; }
   /// Learns the peer's clock from a hello of the present session.
@@ -170,8 +170,10 @@ class Sessions {
   /// The secret from which the endpoint with this incarnation and address derives all of its nonces.
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
-  /// As `challenged_at`, by the `AgeClock`.
+  /// The earliest time at which the hello can have been sent, by the `AgeClock`.
   Time earliest_sent(const wire::Hello& hello) const;
+  /// What our introductions count from. With the id 0 it stands for our birth, and the naming of our peers.
+  Milestone origin(Time now) const;
   bool is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const;
   std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
   std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;

@@ -19,6 +19,12 @@ TEST(Run, FirstContactInAJobNeedsNoChallenge) {
   expect_all_ok(shell("sennit run -n 4 --providers udp -- job_rank introduce"), 4);
 }
 
+TEST(Run, NorDoesItAfterAJoinOfOverThePeerTimeout) {
+  expect_all_ok(shell("SENNIT_PEER_TIMEOUT=4s sennit run -n 4 --providers udp -- "
+                      "sh -c 'test $SENNIT_JOB_RANK = 3 && sleep 5; exec job_rank introduce'"),
+                4);
+}
+
 TEST(Run, EveryRankIsReachableOnceAnyHasJoined) {
   expect_all_ok(shell("sennit run -n 100 --providers shm -- job_rank hasty"), 100);
 }
