@@ -28,6 +28,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   /// nothing could lose the last messages.
   static constexpr Duration kLinger = std::chrono::seconds(10);
 
+  const Settings& settings() const { return domain_->settings(); }
   bool serves_mpi() const { return domain_->serves_mpi(); }
   /// Begins to close, and waits until its injects are safe. MPI may also finalize with a send whose request it freed.
   bool hand_over(Duration timeout) { return native_.hand_over(serves_mpi() ? Sends::all : Sends::copied, timeout); }

@@ -3,6 +3,12 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 README describes [the open ones](../../README.md#known-issues) for users.
 
+## Reproduced at 8a8a0ac8
+
+| bug | state | what happened |
+|---|---|---|
+| [ulfm_woken_rank_goes_on_alone](ulfm_woken_rank_goes_on_alone.md) | fixed | Under ULFM, a rank that had been given up woke after the others had crashed, and finished the job |
+
 ## Reproduced at 0ec8b0b1
 
 | bug | state | what happened |

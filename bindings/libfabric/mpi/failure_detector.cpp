@@ -14,6 +14,7 @@ namespace sennit::plugin {
 namespace {
 
 constexpr Tag kTag = 0;
+constexpr Duration kBetweenLooksInDoubt = std::chrono::milliseconds(1);
 
 Peer peer_at(std::size_t index) { return static_cast<Peer>(index); }
 
@@ -56,11 +57,23 @@ void FailureDetector::note_failure(Peer peer, Errc cause) {
   if (proves_exit(cause)) return note_exit(peer, cause);
   const auto index = static_cast<std::size_t>(peer);
   if (index >= members_.size() || members_[index].state != State::alive) return;
-  Member& member = members_[index];
   if (cause == Errc::written_off)
     leave_job(endpoint_.address(), "the other ranks have gone on without this one, which was paused or cut off");
-  member.cause = cause;
-  member.state = State::suspected;
+  is_in_doubt_ |= cause == Errc::session_reset;
+  make_suspect(index, cause);
+}
+
+bool FailureDetector::is_in_doubt() {
+  if (pauses_.take_pause() && !members_.empty()) {
+    is_in_doubt_ = true;
+    end_roll_call();  // Its answers may be older than the pause.
+  }
+  return is_in_doubt_;
+}
+
+void FailureDetector::make_suspect(std::size_t index, Errc cause) {
+  members_[index].cause = cause;
+  members_[index].state = State::suspected;
   has_suspects_ = true;
   end_roll_call();  // Its answers may be older than the outage.
 }
@@ -68,6 +81,7 @@ void FailureDetector::note_failure(Peer peer, Errc cause) {
 void FailureDetector::note_exit(Peer peer, Errc cause) {
   const auto index = static_cast<std::size_t>(peer);
   if (index >= members_.size() || members_[index].state == State::self || has_failed(peer)) return;
+  if (cause != Errc::peer_closed && is_in_doubt()) return make_suspect(index, cause);
   members_[index].cause = cause;
   declare_failed(index, State::exited);
 }
@@ -76,6 +90,10 @@ std::vector<Peer> FailureDetector::poll(const std::vector<Peer>& exited) {
   read_watches();  // The MPI may have heard of a verdict on a silent rank sooner than we have read it.
   for (const Peer peer : exited) note_exit(peer, Errc::peer_exited);
   if (has_suspects_) call_roll();
+  while (is_in_doubt()) {
+    call_roll();
+    if (is_in_doubt_) std::this_thread::sleep_for(kBetweenLooksInDoubt);
+  }
   return std::exchange(newly_failed_, {});
 }
 
@@ -125,7 +143,7 @@ void FailureDetector::call_roll() {
   }
   if (!is_majority(answered)) return;
   end_roll_call();
-  has_suspects_ = false;
+  has_suspects_ = is_in_doubt_ = false;
   for (std::size_t suspect = 0; suspect < members_.size(); ++suspect) {
     if (members_[suspect].state != State::suspected) continue;
     for (std::size_t index = 0; index < members_.size(); ++index) {

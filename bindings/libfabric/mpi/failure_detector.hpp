@@ -11,11 +11,15 @@
 //   left to answer, this rank exits. Two groups that cannot reach each other therefore never both go on.
 // - The verdict is sent to the others, since they may still hear the suspect. Each rank refuses a failed rank's packets
 //   for good, and a rank that finds itself refused exits.
+// - Ranks that have gone on without this one may have exited since, and can then refuse nothing. So a rank that was
+//   paused for most of the peer timeout, or that a peer has given up, is *in doubt*. It calls the roll before it lets
+//   the MPI do anything more, and until that is answered a peer that has exited still counts against it.
 #pragma once
 
 #include <deque>
 #include <vector>
 
+#include "bindings/libfabric/mpi/pause_watch.hpp"
 #include "sennit/endpoint.hpp"
 
 namespace sennit::plugin {
@@ -23,7 +27,8 @@ namespace sennit::plugin {
 /// Not thread-safe. It uses the endpoint's tagged messages, so the MPI must use none.
 class FailureDetector {
  public:
-  FailureDetector(sennit::Endpoint& endpoint, sennit::AddressVector& peers) : endpoint_(endpoint), peers_(peers) {}
+  FailureDetector(sennit::Endpoint& endpoint, sennit::AddressVector& peers, Duration peer_timeout)
+      : endpoint_(endpoint), peers_(peers), pauses_(peer_timeout / 4 * 3) {}
   FailureDetector(const FailureDetector&) = delete;
   FailureDetector& operator=(const FailureDetector&) = delete;
   ~FailureDetector();
@@ -34,6 +39,7 @@ class FailureDetector {
   void note_failure(Peer peer, Errc cause);
   /// Does what is due, and returns the peers that have been declared failed since the last call. `exited` are
   /// those that the MPI knows to be gone: its launcher sees an exit of which the network shows only silence.
+  /// While this rank is in doubt it waits, since the MPI would go on past those exits by itself.
   std::vector<Peer> poll(const std::vector<Peer>& exited);
   bool has_failed(Peer peer) const;
   std::optional<int> rank_of(Peer peer) const;
@@ -49,6 +55,8 @@ class FailureDetector {
     std::optional<Request> roll_call{};  ///< The empty read that it was sent, in the present roll call.
   };
 
+  bool is_in_doubt();
+  void make_suspect(std::size_t index, Errc cause);
   void note_exit(Peer peer, Errc cause);
   void listen_to(std::size_t index);
   void read_watches();
@@ -63,7 +71,8 @@ class FailureDetector {
   std::deque<Member> members_;    ///< By peer number.
   std::vector<Request> watches_;  ///< By peer number.
   std::vector<Peer> newly_failed_;
-  bool has_suspects_ = false;
+  PauseWatch pauses_;
+  bool has_suspects_ = false, is_in_doubt_ = false;
 };
 
 /// Whether the failure may come of a fault, and not only of ranks that were set up differently.

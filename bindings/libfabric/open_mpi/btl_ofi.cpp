@@ -35,7 +35,8 @@ bool is_active(Process process) {
 class Reporter {
  public:
   explicit Reporter(Endpoint& endpoint)
-      : endpoint_(endpoint), detector_(endpoint.native(), endpoint.peers().native()) {}
+      : endpoint_(endpoint),
+        detector_(endpoint.native(), endpoint.peers().native(), endpoint.settings().peer_timeout) {}
 
   /// `number` is where btl/ofi keeps it: in its record of the peer, between our endpoint and the peer's process.
   void add_peer(const fi_addr_t* number) {

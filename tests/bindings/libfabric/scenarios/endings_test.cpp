@@ -71,6 +71,25 @@ static const Scenarios kTable{
       ulfm=1 ends '[1-9]*' finish 'signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
       has 0 ^finished
     )sh"},
+    // The rank has only its own pause to tell by that it was given up, or only one of the two others.
+    {.name = "ulfm_woken_rank_goes_on_alone",
+     .cases = {"unwarned", "patient"},
+     .versions = {kOpenMpi5},
+     .cores = 2,
+     .script = R"sh(
+      . "$here/endings.sh"
+      if [[ $1 == patient ]]; then
+        script=1
+        printf '#!/bin/sh\n[ $OMPI_COMM_WORLD_RANK != 2 ] || export SENNIT_PEER_TIMEOUT=60s\nexec "$@"\n' >script
+      fi
+      deafen() {
+        control within 30 netlab on 2 pgrep -r T -x endings
+        control netlab on 2 nft "table ip deaf { chain in { type filter hook input priority 0;
+                                   ${script:+ip saddr $(netlab addr 1)} ip protocol udp drop; }; }"
+      }
+      ulfm=1 ends '[1-9]*' nap 'deafen; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
+      has 0 ^finished
+    )sh"},
     {.name = "failed_recv_ends_job_with_idle_rank",
      .cases = {"recv", "save"},
      .versions = {kDebian, kOpenMpi5},

@@ -4,8 +4,10 @@
 //     giveup         the survivors of a failure abort
 //     recv           rank 0 waits in MPI_Recv for rank 1
 //     save           the same, but after the error it takes four seconds to save its work, and finalizes
+//     nap            rank 2 stops itself between two calls, and when woken lets the launcher's news arrive first
 //     quick          the ranks redirect their errors, fork a child that stays, and end by `_exit`
 #include <mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -15,6 +17,7 @@
 #endif
 
 static const char* how;
+static int has_woken;
 static int is(const char* word) { return strcmp(how, word) == 0; }
 
 static int all_go(MPI_Comm* group) {
@@ -28,7 +31,7 @@ static int all_go(MPI_Comm* group) {
     if (MPIX_Comm_agree(*group, &ok) != MPI_SUCCESS || !ok) {
       if (is("giveup")) MPI_Abort(MPI_COMM_WORLD, 5);
       MPIX_Comm_shrink(*group, group);
-      puts("shrunk");
+      puts(has_woken ? "WRONG: the rank that was given up has gone on" : "shrunk");
       return 0;
     }
   }
@@ -47,6 +50,8 @@ int main(int argc, char** argv) {
   if (argc > 2) MPI_Comm_dup(MPI_COMM_WORLD, &group);  // A further argument says that the job uses ULFM.
   all_go(&group);
   dprintf(STDOUT_FILENO, "started\n");
+  has_woken = rank == 2 && is("nap") && raise(SIGSTOP) == 0;
+  if (has_woken) usleep(300000);
   if (is("recv") || is("save")) {
     while (rank != 0) pause();
     MPI_Recv(NULL, 0, MPI_INT, 1, 0, group, MPI_STATUS_IGNORE);
