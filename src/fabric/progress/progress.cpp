@@ -69,6 +69,8 @@ void Progress::poll(WaitPredicate predicate) {
       poller_.rest_sockets(now);
     } else if (step == SpinPolicy::Step::offer_core) {
       rest(step);
+    } else if (spin_.is_in_tight_loop(now)) {
+      poller_.rest_quiet_sockets(now);
     }
     // Looking at memory alone is over so soon that the clock would take as long again.
     return spin_.poll_ended(step != SpinPolicy::Step::offer_core && !poller_.made_system_call() ? now

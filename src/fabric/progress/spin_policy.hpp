@@ -52,10 +52,11 @@ class SpinPolicy {
   /// Says what to do after a poll that began at `now` and found nothing. Only a caller that polls in a tight loop
   /// pauses or yields.
   Step polled_in_vain(Time now) {
-    if (now - poll_ended_ <= kTightLoop) return waking_step(now);
+    if (is_in_tight_loop(now)) return waking_step(now);
     saw_traffic(now, Duration::zero());
     return Step::spin;
   }
+  bool is_in_tight_loop(Time now) const { return now - poll_ended_ <= kTightLoop; }
   void poll_ended(Time now) { poll_ended_ = now; }
   /// Call when a poll finds work, so that the next does not count as part of a tight loop however soon it comes.
   void poll_found_work() { poll_ended_ = Time{}; }

@@ -23,6 +23,9 @@ constexpr Duration kFullPassInterval = 20us;
 // (journal/one-host.md).
 constexpr int kQuietPerPoll = 256;
 constexpr Duration kLongestPollGap = 200us;
+// So it is by a caller that spins for something else, as an MPI does with shared memory of its own
+// (journal/quiet-sockets.md).
+constexpr Duration kLongestSocketRest = 20us;
 constexpr std::size_t kMostAlwaysPolled = 8;
 constexpr int kSpinPolls = 16;
 // Hundreds of small messages. The rest is left to the next call, or to the progress thread.
@@ -121,7 +124,21 @@ void TransportPoller::plan(Time now) {
   if (all_quiet ? any_parked : full_pass) drop_plan();  // It has what is due only once.
 }
 
+void TransportPoller::begin_rest(Time now, Duration at_least) {
+  Time last_traffic{};
+  for (const PolledTransport* polled : awake_) {
+    if (polled->cost_ != PolledTransport::Cost::memory) last_traffic = std::max(last_traffic, polled->last_traffic_);
+  }
+  // Beside a busy transport only full passes read a quiet socket, and a long rest could make it miss them all.
+  const Duration quiet = now > busy_until_ ? now - last_traffic : Duration::zero();
+  const Duration rest = quiet < kQuietAfter ? at_least : std::min(quiet / kQuietPerPoll, kLongestSocketRest);
+  if (rest == Duration::zero()) return;
+  sockets_rest_until_ = now + rest;
+  drop_plan();
+}
+
 void TransportPoller::add_to_plan(PolledTransport& polled) {
+  if (polled.cost_ != PolledTransport::Cost::memory) sockets_rest_until_ = Time{};
   if (!std::exchange(polled.awake_, true)) {
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, polled.descriptor_, nullptr);
     awake_.push_back(&polled);
@@ -214,7 +231,7 @@ void TransportPoller::transmit_unsent() {
 }
 
 std::optional<Time> TransportPoller::prepare_to_sleep(Time now, PollList& watched) {
-  next_full_pass_ = now;
+  next_full_pass_ = sockets_rest_until_ = now;
   drop_plan();
   if (awake_.size() > kMostAlwaysPolled) park_quiet(now, Duration::zero());
   // Left awake are only those with work to do, or that epoll had no room for.

@@ -128,9 +128,11 @@ class TransportPoller {
   /// Leaves the transports that cost a system call out of the passes of the next two microseconds. Call it after a pass
   /// that found nothing.
   void rest_sockets(Time now) {
-    if (now < sockets_rest_until_) return;
-    sockets_rest_until_ = now + kSocketRest;
-    drop_plan();
+    if (now >= sockets_rest_until_) begin_rest(now, kSocketRest);
+  }
+  /// The same, but only if all have long been quiet, and then for up to 20 microseconds. Work for one ends any rest.
+  void rest_quiet_sockets(Time now) {
+    if (now >= sockets_rest_until_ && now > busy_until_) begin_rest(now, Duration::zero());
   }
 
   /// A fresh reading of the clock.
@@ -151,6 +153,7 @@ class TransportPoller {
 
   void drop_plan() { plan_until_ = Time{}; }
   [[gnu::noinline]] void plan(Time now);
+  [[gnu::noinline]] void begin_rest(Time now, Duration at_least);
   [[gnu::noinline]] void add_to_plan(PolledTransport& polled);
   bool receive_planned(Time now);
   [[gnu::noinline]] bool spin_on_planned(Time now);
