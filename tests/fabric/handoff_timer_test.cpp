@@ -23,6 +23,17 @@ TEST(HandoffTimer, ProgressThreadChecksLessOftenWhileTheCallerIsPreempted) {
   EXPECT_EQ(timer.next_look(now), now + 1ms);
 }
 
+TEST(HandoffTimer, LooksAreAsRareAsTheCallersTurnsButDoNotPutOffStandingIn) {
+  HandoffTimer timer;
+  const Time start{1s};
+  timer.served(start);
+  timer.waited_for_core(200ms);
+  EXPECT_EQ(timer.next_look_after_preemption(start + 2ms), start + 202ms);
+  EXPECT_EQ(timer.next_look_after_preemption(start + 202ms), timer.due() + HandoffTimer::kLongestPreemption);
+  timer.served(start + 1s);
+  EXPECT_EQ(timer.next_look(start + 1s), start + 1s + 100ms);
+}
+
 /// Visits every 100 µs for so long, and returns the time of the last visit.
 Time keep_coming_back(HandoffTimer& timer, Time now, Duration how_long) {
   timer.served(now);

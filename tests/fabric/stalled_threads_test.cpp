@@ -112,6 +112,24 @@ TEST(Threads, APollerThatDoesNotGetItsCoreBackStillServesItsPeers) {
   latches.second.count_down();
 }
 
+TEST(Threads, TheProgressThreadStandsInForAYieldedCallerInTurnsAndNotForEachArrival) {
+  const Settings settings = private_settings("udp");
+  Node stalled(settings), caller(settings);
+  std::uint64_t word = 0, before = 0;
+  const MemoryRegion region(stalled.domain, bytes_of(word));
+  std::pair<std::latch, std::latch> latches(1, 1);
+  const std::jthread poller([&] {
+    for (stall = &latches; stall != nullptr;) stalled.domain.progress();
+  });
+  latches.first.wait();
+  const Peer peer = caller.peers.insert(stalled.endpoint.address());
+  int answers = 0;
+  for (const Time end = now() + 1500ms; now() < end; ++answers, std::this_thread::sleep_for(20ms))
+    EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(peer, region.remote(), 1, before)), Errc::ok);
+  EXPECT_LT(answers, 20);
+  latches.second.count_down();
+}
+
 TEST(Threads, AWaiterThatDoesNotGetItsCoreBackStillServesItsPeers) {
   for (const char* providers : {"udp", "shm"}) {
     const Settings settings = private_settings(providers);

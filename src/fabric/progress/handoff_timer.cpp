@@ -33,6 +33,11 @@ void HandoffTimer::hand_over(Time now) {
   take_over(now);
 }
 
+void HandoffTimer::waited_for_core(Duration length) {
+  if (length > std::max(kLongestGap, least_gap_.load(std::memory_order_relaxed)))
+    least_gap_.store(std::min(length, kLongestPreemption), std::memory_order_relaxed);
+}
+
 bool HandoffTimer::caller_back_soon(Time now) const {
   return std::max(last_absence_, now - served_at_.load(std::memory_order_relaxed)) < kLongAbsence;
 }
@@ -59,9 +64,11 @@ Time HandoffTimer::next_look(Time now, bool may_use_slack) {
 }
 
 Time HandoffTimer::next_look_after_preemption(Time now) {
-  const Duration gap = std::clamp(2 * least_gap_.load(std::memory_order_relaxed), kAbsence, kLongestGap);
+  const Duration before = least_gap_.load(std::memory_order_relaxed);
+  const Duration gap = std::max(before, std::clamp(2 * before, kAbsence, kLongestGap));
   least_gap_.store(gap, std::memory_order_relaxed);
-  return now + gap;
+  const Time limit = due() + kLongestPreemption;
+  return now < limit ? std::min(now + gap, limit) : now + gap;
 }
 
 Duration HandoffTimer::shrink_gap() {

@@ -9,7 +9,8 @@
 // no call of ours for that, so nothing that the caller has done says when one will be kept waiting.
 //
 // Where processes outnumber cores, the looks mostly find a caller that is in the library and waiting for its core. Each
-// such find doubles the gap between looks, and any other halves it. See journal/takeover.md.
+// such find doubles the gap between looks, and any other halves it. Nor do looks come sooner than the core has lately
+// come back. See journal/takeover.md and journal/dense-steps.md.
 #pragma once
 
 #include <atomic>
@@ -23,6 +24,9 @@ class HandoffTimer {
  public:
   /// How long the application may stay out of the library before the progress thread should take over.
   static constexpr Duration kAbsence = std::chrono::milliseconds(1);
+  /// A caller that holds the lock at every look for longer than this is more likely busy with calls that make no
+  /// progress. One that has yielded its core for longer may not get it back in time for its peers.
+  static constexpr Duration kLongestPreemption = std::chrono::milliseconds(250);
 
   HandoffTimer();
 
@@ -40,6 +44,8 @@ class HandoffTimer {
   void posted(Time now) {
     if (!caller_in_charge()) came_back(now);
   }
+  /// Call when an application thread has got back the core that it yielded.
+  void waited_for_core(Duration length);
   /// Records that no application thread is expected back, and sets the timer to wake the progress thread by `when`.
   void take_over(Time when);
   /// Call when the application says that it leaves. It then loses its slack, and is not expected back soon.

@@ -18,10 +18,6 @@ constexpr int kMostPassesPerPoll = 4;
 // To a thread that has waited this long, a hand-off through the progress thread adds little. See journal/progress.md.
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
-// A caller that holds the lock at every look for longer than this is more likely busy with calls that make no progress.
-// One that has yielded its core for longer may not get it back in time for its peers.
-constexpr Duration kLongestPreemption = std::chrono::milliseconds(250);
-
 constexpr Duration kLongestSleepAtExit = std::chrono::milliseconds(10);
 
 constexpr auto kNeverMet = [] { return false; };
@@ -196,6 +192,7 @@ void Progress::rest(SpinPolicy::Step step) {
   --yielding_;
   last_offer_began_ = offered, last_offer_ended_ = poller_.read_clock();
   spin_.offered_core(last_offer_began_, last_offer_ended_);
+  handoff_.waited_for_core(last_offer_ended_ - last_offer_began_);
 }
 
 inline void Progress::leave(Time now) {
@@ -268,7 +265,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         continue;
       }
       // It is not away, but has lost its core. Contending would cost it the core again.
-      if ((yielding_ != 0 || lock_.seems_held()) && woke - handoff_.due() < kLongestPreemption) {
+      if ((yielding_ != 0 || lock_.seems_held()) && woke - handoff_.due() < HandoffTimer::kLongestPreemption) {
         next_look = handoff_.next_look_after_preemption(woke);
         continue;
       }
@@ -279,7 +276,8 @@ void Progress::run_progress_thread(const SideTask& side_task) {
     in_charge = take_over(watched);
     if (stopping_) return;
     if (in_charge) ++watchers_;
-    if (handoff_.caller_in_charge()) next_look = handoff_.due();
+    if (handoff_.caller_in_charge())
+      next_look = waits_only_for_core() ? handoff_.next_look_after_preemption(now()) : handoff_.due();
   }
 }
 
@@ -288,7 +286,7 @@ bool Progress::take_over(PollList& watched) {
   if (handoff_.caller_in_charge()) {
     const Time now = poller_.read_clock();
     if (now < handoff_.due()) return false;
-    handoff_.note_absence();
+    if (!waits_only_for_core()) handoff_.note_absence();
   }
   handoff_.take_over(kNever);
   while ((leader_ == nullptr || leader_yielded_) && !handoff_.caller_in_charge() && !stopping_) {
@@ -296,6 +294,8 @@ bool Progress::take_over(PollList& watched) {
     if (const Time until = held_until(now); now < until) return handoff_.take_over(until), false;
     ProgressThread::set_preempting(!regions_.empty() || !handoff_.caller_back_soon(now));
     if (!pass(now, kNeverMet).busy) {
+      // Waking for each arrival would take the very core that the caller waits for. So this counts as its turn.
+      if (waits_only_for_core()) return handoff_.served(now), false;
       if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
         handoff_.take_over(std::min(*next_pass, alarm_time_));
         return true;

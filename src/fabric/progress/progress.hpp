@@ -139,6 +139,8 @@ class Progress {
   [[gnu::noinline]] void wake_waiters();
   void run_progress_thread(const SideTask& side_task);
   bool take_over(PollList& watched);
+  /// Whether a caller has yielded its core, and no other thread waits in the library meanwhile.
+  bool waits_only_for_core() const { return yielding_ != 0 && followers_.empty(); }
 
   const OwningProcess owner_;
   BiasedLock lock_;
