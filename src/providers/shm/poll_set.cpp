@@ -22,11 +22,13 @@ void PollSet::confirm_all() {
 
 bool PollSet::prepare_to_sleep(Doorbell& doorbell) {
   confirm_announcements();
-  for (PolledSession* session : active_) session->want_room(session->writer().stalled());
+  std::erase_if(active_, [](PolledSession* session) {
+    session->writer().release_consumed_blocks();
+    return deactivate(*session);
+  });
   doorbell.announce_sleep();
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return !doorbell.any_flag() &&
-         std::ranges::none_of(active_, [](PolledSession* session) { return has_work(*session); });
+  return active_.empty() && !doorbell.any_flag();
 }
 
 }  // namespace sennit::shm

@@ -2,7 +2,8 @@
 //
 // A session with recent traffic is active: every poll looks at its ring. One that stays idle is deactivated, and says
 // so in its shared memory; from then on its peer sets a bit in our doorbell bitmap after each write. This is the switch
-// between polling and interrupts that Linux's NAPI makes.
+// between polling and interrupts that Linux's NAPI makes. A sleep deactivates all sessions, since their rings will have
+// left the cache when it ends (journal/dense-steps.md).
 //
 // The invariant is that a written frame is either polled for or notified. Deactivating, or going to sleep, races with
 // the peer's next write, and both sides settle that as in Dekker's algorithm: write, fence, read. But a fence after
