@@ -195,7 +195,8 @@ TEST_P(Programs, SennitMpirunNeedsNoFlagsForMessagesOrOneSidedCalls) {
 }
 
 TEST_P(Programs, SennitMpirunFailsIfTheRanksTakeAnotherTransport) {
-  const ShellResult result = run(R"(MPIRUN='sennit mpirun' launch -np 2 env OMPI_MCA_pml=ob1 OMPI_MCA_btl=tcp,self \
+  const ShellResult result =
+      run(R"(MPIRUN='sennit mpirun' launch -np 2 env OMPI_MCA_pml=ob1 OMPI_MCA_btl=vader,tcp,self \
     /usr/bin/python3 -c 'from mpi4py import MPI; print(f"sum {MPI.COMM_WORLD.allreduce(1)}")')");
   EXPECT_EQ(result.status, 1) << result;
   EXPECT_THAT(result.output, HasSubstr("sum 2"));
@@ -268,7 +269,7 @@ TEST(SennitMpirun, CountsBtlOfiOnlyIfItCarriesMessages) {
         .status;
   };
   EXPECT_EQ(status_with("--mca btl_ofi_mode 1"), 0);
-  EXPECT_EQ(status_with("--mca btl ofi,tcp,self"), 1);
+  EXPECT_EQ(status_with("--mca btl ofi,tcp,self --mca btl_tcp_if_include lo"), 1);
 }
 
 TEST(SennitMpirun, DoesNotTakeAProgramsArgumentForAParameter) {

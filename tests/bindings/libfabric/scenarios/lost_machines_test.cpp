@@ -54,9 +54,10 @@ static const Scenarios kTable{
       trial() {
         export NETLAB=lab$1
         RAILS=2 lab 3
-        TMPDIR=$(mktemp -d) logged across 60 h0,h1,h2 -np 3 $program $tmp/result$1 &
+        TMPDIR=$(mktemp -d) logged across 60 h0,h1,h2 -np 3 $program $tmp/result$1 $tmp/struck$1 &
         control await 30 1 ^started
         control netlab unplug 2 $1
+        touch struck$1
         wait $!
         is $? $2
         must test -e result$1

@@ -1,4 +1,5 @@
-// window CALL SIGNAL: rank 1 raises the signal, unless that is 0. A second later, rank 0 accesses its window.
+// window CALL SIGNAL: rank 1 raises the signal, unless that is 0. Once it is dead, rank 0 accesses its window.
+#include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -18,10 +19,13 @@ int main(int argc, char** argv) {
   MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
   MPI_Win_lock_all(0, window);
   if (rank == 0) MPI_Get(&got, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window), MPI_Win_flush(1, window), got = -1;
+  const int life = open("life", O_CREAT | O_WRONLY, 0600);
+  if (rank == 1 && signal) (void)!lockf(life, F_LOCK, 0);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 1 && signal) usleep(200000), raise(signal);
   if (rank == 0) {
     sleep(1);
+    (void)!lockf(life, F_LOCK, 0);
     if (!strcmp(argv[1], "get")) error = MPI_Get(&got, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window);
     if (!strcmp(argv[1], "put")) error = MPI_Put(&one, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window);
     if (!strcmp(argv[1], "add")) error = MPI_Fetch_and_op(&one, &got, MPI_LONG, 1, 0, MPI_SUM, window);

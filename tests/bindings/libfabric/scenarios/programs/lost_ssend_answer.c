@@ -3,11 +3,14 @@
 #include <signal.h>
 #include <unistd.h>
 
+#include "pauses.h"
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  int rank, value = 42, found;
+  int rank, value = 42, found, sender = getpid();
   MPI_Request request;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Bcast(&sender, 1, MPI_INT, 0, MPI_COMM_WORLD);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) {
     MPI_Issend(&value, 1, MPI_INT, 1, 7, MPI_COMM_WORLD, &request);
@@ -15,7 +18,7 @@ int main(int argc, char** argv) {
     raise(SIGSTOP);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
   } else {
-    sleep(1);
+    await_stop_of(sender);
     MPI_Recv(&value, 1, MPI_INT, 0, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     for (int i = 0; i < 1500; i++, usleep(10000))
       MPI_Iprobe(MPI_ANY_SOURCE, 8, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);

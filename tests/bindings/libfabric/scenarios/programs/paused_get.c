@@ -1,16 +1,11 @@
 // Rank 0 reads rank 1's window while rank 1 is paused for argv[2] seconds. No error handler is changed.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+#include "pauses.h"
 
 int main(int argc, char** argv) {
   const char* mode = argv[1];

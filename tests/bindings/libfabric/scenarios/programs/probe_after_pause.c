@@ -1,15 +1,10 @@
 // Rank 0 probes twice for rank 1, and computes in between. Meanwhile rank 1 is paused for argv[1] seconds.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+#include "pauses.h"
 
 static void pass_message(int rank) {
   int value = 0;

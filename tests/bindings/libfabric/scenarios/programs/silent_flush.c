@@ -1,16 +1,11 @@
 // Rank 0 puts and flushes. Rank 1 is paused for 30 s, from argv[1] seconds on: 0 is before the put, and 2 after it.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+#include "pauses.h"
 
 int main(int argc, char** argv) {
   long cell = 0, value = 42;
@@ -23,10 +18,11 @@ int main(int argc, char** argv) {
   if (rank == 0) MPI_Put(&value, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window), MPI_Win_flush(1, window);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 1) {
+    say_left_mpi();
     usleep(200000 + atoi(argv[1]) * 1000000);  // It computes.
     pause_self(30);
   } else {
-    sleep(1);
+    await_left_mpi(), sleep(1);
     alarm(22);
     MPI_Put(&value, 1, MPI_LONG, 1, 0, 1, MPI_LONG, window);
     MPI_Win_flush(1, window);

@@ -1,16 +1,11 @@
 // Rank 0 waits for a message from rank 1, which is paused for 30 s.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+#include "pauses.h"
 
 int main(int argc, char** argv) {
   int rank, value = 42;

@@ -1,11 +1,12 @@
 // Rank 0 makes the one-sided calls that argv[1] names, while rank 1 computes. Then rank 1 is paused for 30 s.
 // In "right", rank 0 waits out each of them and a short pause, and the long pause comes when it waits for nothing.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+#include "pauses.h"
 
 static char memory[1 << 20], data[1 << 20];
 static const char* mode;
@@ -13,12 +14,6 @@ static MPI_Win window;
 static MPI_Group other;
 
 static int is(const char* name) { return strcmp(mode, name) == 0; }
-
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
 
 static void put(int bytes) { MPI_Put(data, bytes, MPI_BYTE, 1, 0, bytes, MPI_BYTE, window); }
 
@@ -58,8 +53,8 @@ int main(int argc, char** argv) {
   MPI_Win_create(memory, sizeof memory, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   mode = argv[1];
   if (!is("right")) {
-    if (rank == 1) sleep(3), pause_self(30);
-    if (rank == 0) sleep(1), alarm(22), call();
+    if (rank == 1) say_left_mpi(), sleep(3), pause_self(30);
+    if (rank == 0) await_left_mpi(), sleep(1), alarm(22), call();
     return MPI_Abort(MPI_COMM_WORLD, 3);
   }
   for (size_t i = 0; i < sizeof modes / sizeof *modes; ++i) {

@@ -1,23 +1,18 @@
 // Rank 0 makes the one-sided calls that argv[1] names. They wait for rank 2, which computes and is then paused for 30
 // s. Rank 1 is well. In "lock" and "lock_all" rank 2 holds the lock of rank 0, and in "unlock" that of rank 1.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+#include "pauses.h"
 
 static char memory[1 << 20], data[1 << 20];
 static const char* mode;
 static MPI_Win window;
 
 static int is(const char* name) { return strcmp(mode, name) == 0; }
-
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
 
 static void put(int target, int bytes) { MPI_Put(data, bytes, MPI_BYTE, target, 0, bytes, MPI_BYTE, window); }
 
@@ -50,8 +45,8 @@ int main(int argc, char** argv) {
   if (rank == 2 && (is("lock") || is("lock_all") || is("unlock"))) hold_lock(is("unlock") ? 1 : 0);
   if (rank == 1 && is("put")) MPI_Win_post(origins, 0, window);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 0) sleep(1), alarm(22), call(others);
+  if (rank == 0) await_left_mpi(), sleep(1), alarm(22), call(others);
   if (rank == 1) MPI_Recv(NULL, 0, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (rank == 2) sleep(3), pause_self(30);
+  if (rank == 2) say_left_mpi(), sleep(3), pause_self(30);
   return MPI_Abort(MPI_COMM_WORLD, 3);
 }

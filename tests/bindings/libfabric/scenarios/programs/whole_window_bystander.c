@@ -1,20 +1,15 @@
 // Rank 7 is paused for argv[1] seconds, and then makes the folder argv[4]. Until then nobody needs it: rank 0 waits in
 // the call argv[3] again and again for rank 1, which computes for argv[2] milliseconds each time.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { kOrigin, kTarget, kSecondTarget, kBystander = 7 };
+#include "pauses.h"
 
-static void pause_self(const char* seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %s; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+enum { kOrigin, kTarget, kSecondTarget, kBystander = 7 };
 
 int main(int argc, char** argv) {
   const char *const call = argv[3], *const mark = argv[4];
@@ -25,7 +20,7 @@ int main(int argc, char** argv) {
   MPI_Win_create(&cell, sizeof cell, sizeof cell, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   MPI_Barrier(MPI_COMM_WORLD);
   sleep(2);  // So that nothing of the barrier is still pending.
-  if (rank == kBystander) pause_self(argv[1]), mkdir(mark, 0700);
+  if (rank == kBystander) pause_self(atoi(argv[1])), mkdir(mark, 0700);
   while (rank == kOrigin && !is_back) {
     if (!strcmp(call, "unlock_all")) {
       MPI_Win_lock_all(0, window);

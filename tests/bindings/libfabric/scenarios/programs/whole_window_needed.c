@@ -1,24 +1,19 @@
 // Rank 2 is paused while rank 0 waits in the one-sided calls that argv[1] names. Most of them need rank 2, which has
 // not answered, or holds the lock of rank 1. In "answered" and "released" they needed it only before its pause.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "pauses.h"
+
 static char memory[1 << 20], data[1 << 20];
 static const char *mode, *mark;
 static MPI_Win window;
 
 static int has(const char* word) { return strstr(mode, word) != NULL; }
-
-static void pause_self(int seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %d; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
 
 /// Rank 2 makes the folder argv[2] when it is back. Until then the others keep out of MPI.
 static void sit_out_pause(int rank) {
@@ -47,10 +42,8 @@ static void wait_for_rank_2(void) {
 
 /// Rank 2 answers the flush after a second. Rank 1 does so only after the pause.
 static void answer(int rank) {
-  char left[4096];  // Rank 1 would answer a flush that came while it was still in the barrier.
-  snprintf(left, sizeof left, "%s.left", mark);
-  if (rank == 1) mkdir(left, 0700);
-  while (access(left, F_OK) != 0) usleep(10000);
+  if (rank == 1) say_left_mpi();
+  if (rank != 1) await_left_mpi();
   if (rank == 0) MPI_Win_flush_all(window), MPI_Win_unlock_all(window);
   if (rank == 0) tell(1);
   if (rank == 1) sit_out_pause(rank), hear(0);
@@ -86,8 +79,8 @@ int main(int argc, char** argv) {
     if (rank == 0) puts("finished");
     return MPI_Finalize();
   }
-  if (rank == 0) sleep(1), alarm(22), wait_for_rank_2();
+  if (rank == 0) await_left_mpi(), sleep(1), alarm(22), wait_for_rank_2();
   if (rank == 1) hear(0);
-  if (rank == 2) sleep(3), pause_self(30);
+  if (rank == 2) say_left_mpi(), sleep(3), pause_self(30);
   return MPI_Abort(MPI_COMM_WORLD, 3);
 }

@@ -1,19 +1,14 @@
 // Rank 7 is paused for argv[1] seconds, and then makes the folder argv[3]. Until then nobody needs it: rank 0 writes to
 // rank 1 again and again, which computes for argv[2] milliseconds each time.
 #include <mpi.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { kOrigin, kTarget, kBystander = 7 };
+#include "pauses.h"
 
-static void pause_self(const char* seconds) {
-  char command[80];
-  snprintf(command, sizeof command, "(sleep %s; kill -CONT %d) &", seconds, getpid());
-  if (system(command) == 0) raise(SIGSTOP);
-}
+enum { kOrigin, kTarget, kBystander = 7 };
 
 int main(int argc, char** argv) {
   const char* const mark = argv[3];
@@ -24,7 +19,7 @@ int main(int argc, char** argv) {
   MPI_Win_create(&cell, sizeof cell, sizeof cell, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   MPI_Barrier(MPI_COMM_WORLD);
   sleep(2);  // So that nothing of the barrier is still pending.
-  if (rank == kBystander) pause_self(argv[1]), mkdir(mark, 0700);
+  if (rank == kBystander) pause_self(atoi(argv[1])), mkdir(mark, 0700);
   while (rank == kOrigin && !is_back) {
     MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, window);
     MPI_Put(&rank, 1, MPI_INT, kTarget, 0, 1, MPI_INT, window);
