@@ -45,11 +45,12 @@ Two whole runs took 2,517 s on an idle machine, and 2,673 s beside other work. I
 Those alone are 14 minutes of 32 cores, and compiling, linting and fuzzing take another 14. So I was wrong to think that a better schedule could reach 18 minutes: the work itself must shrink.
 clang-tidy 22 took 53 to 64% of the processor time of clang-tidy 19 on three files. It has not been run on the whole tree.
 
+The tables of costs now come from a run of 1,956 s, which had little other work beside it.
+
 ## What remains
 
 The aim of 18 minutes is not met. Besides a quicker lint, these levers are left.
 
-1. Apply [the costs](patches/test-costs.patch) of a later run of 1,956 s, which had little other work beside it. They include the sanitizers' first tables, and have not been tried as a schedule.
-2. Let PyTorch's scenarios go by their measured load, and start fewer interpreters.
-3. Give the cores of the lane that ends first to the other.
-4. ctest gives each freed quarter to the first test that fits, so wide tests can be left for the end. In the first run 84 were.
+1. Let PyTorch's scenarios go by their measured load, and start fewer interpreters.
+2. Give the cores of the lane that ends first to the other.
+3. ctest gives each freed quarter to the first test that fits, so wide tests can be left for the end. In the first run 84 were.
