@@ -75,6 +75,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
 - [unity-builds.md](unity-builds.md): why each folder is compiled as one unit, and what that hides.
 - [ci.md](ci.md): the order of the stages, scheduling by measured load, and where the time goes.
+- [rare-failures.md](rare-failures.md): running the tests of real processes over and over, and the races that this found.
 - [shared-slots.md](shared-slots.md): barriers and small reductions directly in shared memory.
 - [shm-memory.md](shm-memory.md): a page for each pair of a dense machine.
 - [starved-gather.md](starved-gather.md): why a gather among polling ranks that share cores took minutes.

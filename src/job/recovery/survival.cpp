@@ -533,10 +533,15 @@ void Survival::resize(std::optional<int> size, const OnWait& on_wait) {
   for (const int rank : job_.leaving) slots.push_back(ranks_[rank].slot);
   const auto leavers = membership::SlotSet::of_all(std::move(slots));
   is_leaving_ = leavers.contains(slot_);
+  // A rank whose notice has come too late for this resize is no heir, so the leavers may be waiting for its files.
+  const OnWait hand_on_if_noticed = [&] {
+    if (!leavers.empty() && notice() != Notice::none) disk_.hand_on(epoch_, leavers, Duration::zero());
+    if (on_wait) on_wait();
+  };
   // After a true failure nobody is dismissed, since the checkpoint may need the leavers' copies.
   try {
     if (!leavers.empty() && !secure_checkpoints(leavers, on_wait)) return revoke();
-    job_.world->state()->run({}, {}, on_wait);
+    job_.world->state()->run({}, {}, hand_on_if_noticed);
   } catch (const PeerFailed&) {
     return revoke();
   } catch (...) {

@@ -197,6 +197,15 @@ static const sennit::test::Scenarios kTable{
       done
       on_machines 0123 ''; has + '^restored 4'
     )sh"},
+    // Only hosts 0 and 2 have the latest version. They get notice just after the job has found that host 1 has.
+    {.name = "leaver_awaits_files_of_later_leaver", .script = kHeirs + R"sh(
+      export SENNIT_MAY_SHRINK=1 SENNIT_MAY_GROW=1 SHRINK=1
+      on_machines 01 '' 8 flush; export SENNIT_MAY_START_FRESH=0
+      on_machines 01 '--start-with 1' 9 flush; control has 1 '^restored 8'
+      LATE_NOTICE='0 1' begin 0213 '' 0; control await 60 4 ^ready
+      take_away 2; must wait ${launchers[0]}; must wait ${launchers[1]}; rm -rf disk[02]/a; end
+      on_machines 3 ''; has 1 '^restored 9'
+    )sh"},
     // Nothing tells it which folders the job has, so it cannot show that its disk is not needed.
     {.name = "spare_leaves_before_it_finds_job", .script = R"sh(
       SENNIT_INTERFACE=lo $sennit run --name late -n 2 --start-with 1 --nodes 2 --node-rank 1 --root 127.0.0.1:7000 --notice USR1 \

@@ -2,6 +2,7 @@
 
 While it waits, it saves and flushes once more if the file `again` appears.
 It makes its checkpoint only once there is no file `loading`. An @ in FOLDER stands for the process's first rank.
+The processes whose first ranks are in LATE_NOTICE get notice between `should_resize` and `resize`.
 """
 
 import os
@@ -21,8 +22,23 @@ while os.path.exists("loading"):
     time.sleep(0.05)
 checkpoint = sennit.Checkpoint(job, folder=folder.replace("@", slot), disk_every=int(os.environ.get("DISK_EVERY", 1)))
 has_saved_again = False
+
+
+def has_left() -> bool:
+    return (job.recover(0) if os.environ.get("SHRINK") else job.recover()).has_left
+
+
 while True:
-    restored = checkpoint.restore()
+    try:
+        restored = checkpoint.restore()
+    except sennit.PeerFailed:
+        # A spare that leaves on notice at the moment when the job calls it is a rank that has failed.
+        if job.epoch == 0:
+            raise
+        os.write(1, b"a new rank has failed\n")
+        if has_left():
+            break
+        continue
     if steps and job.epoch == 0:
         checkpoint.save(step=int(steps[0]), data=os.urandom(2_500_000))
     os.write(1, f"ready with {restored.get('step')}\n".encode())
@@ -40,6 +56,8 @@ while True:
             except sennit.Error as error:
                 os.write(1, f"cannot flush again: {error}\n".encode())
         time.sleep(0.05)
+    if slot in os.environ.get("LATE_NOTICE", "").split():
+        job.give_notice()
     job.resize(job.size)
-    if (job.recover(0) if os.environ.get("SHRINK") else job.recover()).has_left:
+    if has_left():
         break
