@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "base/clock.hpp"
 
@@ -58,13 +59,20 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   ArrivalOrder order(spares_, bounces_);
   std::size_t filled = 0;
   while (filled < slots) {
-    const int socket = order.next();
+    const int oldest = order.next();
+    // A packet is in its socket a microsecond before `order` can tell. But if we lose our core just here, it may
+    // overtake a burst in another socket, so that is not risked amid bulk.
+    const bool guesses = oldest < 0 && slots == 1 && small_in_a_row_ >= kBatch;
+    const int socket = guesses ? likely_socket_ : oldest;
     if (socket < 0) break;
     const ssize_t size = ::syscall(SYS_recvmsg, socket, &messages_[filled].msg_hdr, 0);
     if (size >= 0) {
       messages_[filled++].msg_len = size;
+      small_in_a_row_ = std::cmp_less_equal(size, SpareSockets::kMostSmallBytes) ? small_in_a_row_ + 1 : 0;
     } else if (errno != EAGAIN) {
       bounces_.suspect();
+      break;
+    } else if (guesses) {
       break;
     }
   }

@@ -24,6 +24,10 @@ class ArrivalReader {
 
   /// Cuts `space` into slots of `kLargestArrival`, reads an arrival into each while any wait, and returns the count.
   std::size_t read(Bytes space, std::span<Arrival> arrivals);
+  /// Call with the receiver of each send, since the next packet is likely to be its reply.
+  void expect_from(const Address& peer) {
+    if (!spares_.empty()) likely_socket_ = spares_.socket_for(peer);
+  }
 
  private:
   /// What a message points to.
@@ -40,6 +44,8 @@ class ArrivalReader {
 
   int descriptor_;
   const SpareSockets& spares_;
+  int likely_socket_ = -1;
+  std::size_t small_in_a_row_ = 0;  ///< How many of the latest arrivals from spares were small.
   Bounces& bounces_;
   bool reads_bounces_;
   ArrivalClock clock_{wall_clock_offset()};

@@ -144,7 +144,7 @@ void Socket::add_room(std::size_t wanted_bytes) {
   if (shortfall < 2 || (address_lock_ && use_of(address_.port) == PortUse::flow)) return;
   if (!address_lock_) address_lock_ = lock_address(address_);
   if (!address_lock_ || !set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT)) return;
-  spares_ = SpareSockets(descriptor(), shortfall * kSparesForOne, [&] { return open_spare(buffer_bytes); });
+  spares_ = SpareSockets(descriptor(), address_, shortfall * kSparesForOne, [&] { return open_spare(buffer_bytes); });
   set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, spares_.empty() ? 0 : 1);
   for (const FileDescriptor& spare : spares_.all()) bounces_.add_flow(spare.get());
   limits_.receive_bytes = std::max(limits_.receive_bytes, limits_.receive_bytes * spares_.all().size() / kSparesForOne);

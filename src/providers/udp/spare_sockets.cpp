@@ -1,5 +1,6 @@
 #include "providers/udp/spare_sockets.hpp"
 
+#include <arpa/inet.h>
 #include <linux/filter.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -16,19 +17,37 @@
 namespace sennit::udp {
 namespace {
 
+constexpr std::uint32_t kSpread = 0x9e3779b1, kSpreadShift = 16;
+
 /// The kernel numbers the sockets of an address as they are bound. Number 0 is left out, since it may be a flow's
 /// socket that was there before ours. So the first socket mostly only sends.
-bool deal_at_random(int socket, std::size_t spares) {
-  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
-                                    BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(spares)),
-                                    BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1), BPF_STMT(BPF_RET | BPF_A, 0)}};
+bool deal_out(int socket, bool is_ipv4, std::size_t spares) {
+  // The last four bytes of the sender's address, and its port if the IP header has no options.
+  const std::uint32_t ip_at = SKF_NET_OFF + (is_ipv4 ? 12 : 20), port_at = SKF_NET_OFF + (is_ipv4 ? 20 : 40);
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, SpareSockets::kMostSmallBytes, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, std::uint32_t(SKF_AD_OFF + SKF_AD_RANDOM)),
+      BPF_STMT(BPF_JMP | BPF_JA, 6),
+      // As `socket_for` does.
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, ip_at),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, port_at),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kSpread),
+      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, kSpreadShift),
+
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(spares)),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  });
   const sock_fprog program{steps.size(), steps.data()};
   return ::setsockopt(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
 }  // namespace
 
-SpareSockets::SpareSockets(int first, std::size_t count, const std::function<FileDescriptor()>& open)
+SpareSockets::SpareSockets(int first, const Address& own, std::size_t count, const std::function<FileDescriptor()>& open)
     : any_readable_(FileDescriptor::not_inherited([] { return ::epoll_create1(EPOLL_CLOEXEC); })) {
   const auto watch = [this](int socket) {
     epoll_event event{.events = EPOLLIN, .data = {.fd = socket}};
@@ -40,7 +59,12 @@ SpareSockets::SpareSockets(int first, std::size_t count, const std::function<Fil
     goes_on = spare && std::cmp_less(spare.get(), most_descriptors) && watch(spare.get());
     if (goes_on) sockets_.push_back(std::move(spare));
   }
-  if (sockets_.size() < 2 || !deal_at_random(first, sockets_.size())) *this = {};
+  if (sockets_.size() < 2 || !deal_out(first, own.is_ipv4(), sockets_.size())) *this = {};
+}
+
+int SpareSockets::socket_for(const Address& sender) const {
+  const std::uint32_t ip = ntohl(load<std::uint32_t>(std::as_bytes(std::span(sender.ip)).last<4>().data()));
+  return sockets_[((ip + sender.port) * kSpread >> kSpreadShift) % sockets_.size()].get();
 }
 
 int ArrivalOrder::next() {

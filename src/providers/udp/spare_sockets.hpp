@@ -3,7 +3,8 @@
 // An ordinary user's socket gets at most net.core.rmem_max, which is 208 KB by default before Linux 6.18. A process
 // that waits for its core can then be granted very little. So further sockets share the endpoint's address
 // (SO_REUSEPORT), the kernel deals arrivals out among them at random, and the reader puts them back in order by the
-// kernel's timestamps. Together they behave as one large socket. journal/stock-kernels.md has the measurements.
+// kernel's timestamps. Together they behave as one large socket. Small packets are dealt out by their sender instead, so
+// that a reader which awaits a reply can watch its socket directly. journal/stock-kernels.md has the measurements.
 #pragma once
 
 #include <array>
@@ -18,13 +19,18 @@ namespace sennit::udp {
 
 class SpareSockets {
  public:
+  /// No full packet is this small under a usual MTU.
+  static constexpr std::size_t kMostSmallBytes = 1200;
+
   SpareSockets() = default;
   /// Adds up to `count` sockets from `open` to the address of `first`, which has SO_REUSEPORT. It adds none if the
   /// kernel refuses, and fewer if descriptors are scarce.
-  SpareSockets(int first, std::size_t count, const std::function<FileDescriptor()>& open);
+  SpareSockets(int first, const Address& own, std::size_t count, const std::function<FileDescriptor()>& open);
 
   std::span<const FileDescriptor> all() const { return sockets_; }
   bool empty() const { return sockets_.empty(); }
+  /// The spare that gets this sender's small packets, unless another socket had the address before ours.
+  int socket_for(const Address& sender) const;
   /// It is readable while the first socket or any spare is.
   int wait_descriptor() const { return any_readable_.get(); }
 

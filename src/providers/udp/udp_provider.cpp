@@ -35,7 +35,11 @@ class UdpProvider final : public DatagramProvider {
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
   ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
-  [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
+  [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override {
+    const std::size_t taken = sender_.send(bursts);
+    if (taken != 0) reader_.expect_from(bursts[taken - 1].to);
+    return taken;
+  }
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/un.h>
 
+#include <set>
+
 #include "providers/datagram/packets.hpp"
 #include "providers/udp/arrival_reader.hpp"
 #include "providers/udp/udp_provider.hpp"
@@ -67,6 +69,22 @@ TEST_P(SpareSockets, HoldWhatTheyClaimAndGiveItBackInOrder) {
   }
   EXPECT_TRUE(got == sent);
   EXPECT_FALSE(becomes_readable(socket->wait_descriptor(), {}));
+}
+
+TEST_P(SpareSockets, KeepASendersSmallPacketsWhereTheReaderExpectsThem) {
+  std::set<int> used;
+  for (int senders = 0; senders < 64; ++senders) {
+    sender = udp::make_provider(settings);
+    send_text(*sender, socket->address(), "reply", 1000);
+    const int expected = *used.insert(socket->spares().socket_for(sender->address())).first;
+    ASSERT_TRUE(becomes_readable(expected, kPacketPatience));
+    reader->expect_from(sender->address());
+    std::array<Arrival, 1> arrival;
+    ASSERT_EQ(becomes_readable(socket->wait_descriptor(), kPacketPatience) ? reader->read(space, arrival) : 0, 1U);
+    EXPECT_EQ(arrival[0].from, sender->address());
+    EXPECT_EQ(reader->read(space, arrival), 0U);
+  }
+  EXPECT_GE(used.size(), udp::kMostSpareSockets / 2) << "a hub's requests need the room of many";
 }
 
 TEST_P(SpareSockets, ReportBouncesWhicheverOfThemGetsTheMessage) {
