@@ -119,6 +119,20 @@ TEST_F(Backpressure, AGatherFromAnyPeerAsksNobodyEvenIfItsSendersOutnumberTheHea
   EXPECT_EQ(crowd[kA].statistics.match_requests_sent, 0U);
 }
 
+TEST_F(Backpressure, AReceiveFromAnyPeerAsksOnlyThoseWhoseHeldTagsMayMatch) {
+  constexpr std::uint32_t kSenders = 40, kEach = 4;
+  World crowd(kSenders + 1, {.unexpected_messages = 8});
+  const auto sender_of = [](Tag tag) { return PeerIndex(tag / kEach + 1); };
+  for (Tag tag = 0; tag < kSenders * kEach; ++tag) ASSERT_OK(crowd[sender_of(tag)]->send(kA, tag, {}, {}));
+  crowd.settle();
+  for (Tag tag = kSenders * kEach; tag-- != 0;) {
+    ASSERT_OK(crowd[kA]->receive(kAnySource, tag, {}, {.context = context(1)}));
+    crowd.settle();
+    ASSERT_EQ(crowd[kA].take(1).value().from, sender_of(tag));
+  }
+  EXPECT_LE(crowd[kA].statistics.match_requests_sent, kSenders * kEach);
+}
+
 TEST_F(Backpressure, TheRestOfAnEagerPartThatCannotBeKeptStaysWithItsSender) {
   settings.unexpected_bytes = 0;
   ASSERT_OK(b()->send(kA, 1, payload, {.context = context(1), .more = true}));

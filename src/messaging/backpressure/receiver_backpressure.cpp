@@ -11,7 +11,7 @@ constexpr std::size_t kMatchRequestsInAllRounds = 1 << 16;
 
 }  // namespace
 
-void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id) {
+void ReceiverBackpressure::hold(PeerState& peer_state, const MessageHeader& message) {
   SENNIT_ASSERT(peer_state.backpressure == nullptr);
   BackpressureState* backpressure = slab_.take();
   if (backpressure == nullptr) return peer_states_.abort(peer_state.peer, Errc::out_of_resources);
@@ -20,8 +20,8 @@ void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id)
   backpressure->earliest_held = backpressure->places.add(receives_).value();
   peer_state.backpressure = backpressure;
   between_rounds_.push_back(*backpressure);
-  announced(peer_state, {}, false);
-  control_messages_.urgent(peer_state, HoldMessages{message_id});
+  announced(peer_state, message.envelope, false);
+  control_messages_.urgent(peer_state, HoldMessages{message.id});
 }
 
 void ReceiverBackpressure::announced(PeerState& peer_state, const Envelope& envelope, bool matched) {
@@ -31,6 +31,7 @@ void ReceiverBackpressure::announced(PeerState& peer_state, const Envelope& enve
   } else {
     ++statistics_.unexpected_held;
     ++peer_state.backpressure->forgotten;
+    peer_state.backpressure->tags.add(envelope);
   }
 }
 
@@ -40,18 +41,38 @@ std::uint32_t ReceiverBackpressure::holders(PeerIndex source) const {
   return peer_state && peer_state->backpressure;
 }
 
-void ReceiverBackpressure::wake_for(PeerIndex source) {
-  if (source == kAnySource) {
-    // Those that are still between rounds afterwards join the end of the list.
-    for (const BackpressureState* last = between_rounds_.back(); last != nullptr;) {
-      BackpressureState& backpressure = *between_rounds_.front();
-      if (&backpressure == last) last = nullptr;
-      wake(backpressure);
-    }
-  } else if (BackpressureState* backpressure = peer_states_.find(source)->backpressure;
-             backpressure && backpressure->hook.linked()) {
-    wake(*backpressure);
+// Those that are woken, and are still between rounds afterwards, join the end of the list.
+void ReceiverBackpressure::visit_between_rounds(auto visit) {
+  const BackpressureState* const last = between_rounds_.back();
+  for (BackpressureState* next = between_rounds_.front(); next != nullptr;) {
+    if (!visit(*std::exchange(next, next != last ? next->hook.next : nullptr))) return;
   }
+}
+
+void ReceiverBackpressure::wake_all() {
+  visit_between_rounds([this](BackpressureState& backpressure) {
+    wake(backpressure);
+    return true;
+  });
+}
+
+void ReceiverBackpressure::wake_for(Receive& receive) {
+  const BackpressureState::Asked posted{&receive, receive.order, 0};
+  const auto consult = [&](BackpressureState& backpressure) {
+    if (!pass(backpressure, receive)) wake(backpressure);
+    return still_posted(posted) != nullptr;
+  };
+  if (receive.pattern.source == kAnySource) return visit_between_rounds(consult);
+  BackpressureState* backpressure = peer_states_.find(receive.pattern.source)->backpressure;
+  if (backpressure != nullptr && backpressure->hook.linked()) consult(*backpressure);
+}
+
+// Messages that were put back may be waiting for the watermark, and only an answer offers them again.
+inline bool ReceiverBackpressure::pass(BackpressureState& backpressure, Receive& receive) {
+  if (backpressure.tags.may_match(receive.pattern) || !returned_.empty()) return false;
+  backpressure.watermarks[0] = receive.order + 1;
+  not_held_here(receive);
+  return true;
 }
 
 // The room goes to the peer whose turn it is, and then to the one whose message has left. That is constant work. In the
@@ -194,16 +215,20 @@ bool ReceiverBackpressure::ask_about(BackpressureState& backpressure, bool untag
       if (asked.empty()) watermark = receive.order + 1;  // So that no later round walks past it again.
       return true;
     }
+    // Only while none is asked about: a message that is forgotten during the round might match one that was left out.
+    if (asked.empty() && pass(backpressure, receive)) return true;
     // A multi-receive comes before later receives for as long as it lasts, so it has the rest of the round.
     asked.resize(receive.role == Role::multi_receive ? most : asked.size() + 1,
                  {&receive, receive.order, receive.pattern.ignore});
     return asked.size() < most;
   };
   if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, watermark, add); })) {
+    backpressure.tags.admit_all();  // Or the watermark could pass the receives that are left unasked.
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
     return false;
   }
   if (asked.empty()) return false;
+  while (asked.size() > 1 && !backpressure.tags.may_match(asked.back().receive->pattern)) asked.pop_back();
 
   backpressure.answers_due = asked.size();
   backpressure.untagged = untagged;

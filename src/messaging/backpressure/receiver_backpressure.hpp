@@ -15,9 +15,12 @@
 // since it assumed otherwise, and we ask again. A round is void only when an older receive was matched or canceled, so
 // every receive is reached in the end.
 //
-// That would not hold behind a multi-receive, which can be matched without end. But it is always untagged, and tagged
-// and untagged messages never compete for a receive. So each of the two kinds has a watermark and rounds of its own,
-// and the kinds take turns.
+// We have seen the tag of each forgotten message. If what they have in common rules the next receive out, the watermark
+// passes it without a request.
+//
+// That every receive is reached would not hold behind a multi-receive, which can be matched without end. But it is
+// always untagged, and tagged and untagged messages never compete for a receive. So each of the two kinds has a
+// watermark and rounds of its own, and the kinds take turns.
 //
 // A program that polls may withdraw every receive before its candidate comes. So the first candidate of a round whose
 // receive has gone is kept as an *offer*. New messages are younger, so it stays the earliest held match of its request
@@ -38,6 +41,7 @@
 #include <vector>
 
 #include "messaging/backpressure/held_places.hpp"
+#include "messaging/backpressure/held_tags.hpp"
 #include "messaging/completions.hpp"
 #include "messaging/matching/receives.hpp"
 #include "messaging/matching/returned_messages.hpp"
@@ -66,6 +70,7 @@ struct BackpressureState {
   ListHook<BackpressureState> hook;
   std::array<std::uint64_t, 2> watermarks{};  ///< For tagged receives (index 0) and for untagged ones (index 1).
   std::uint64_t forgotten = 0;
+  HeldTags tags;
   HeldPlaces places;
   Claim earliest_held{};  ///< No forgotten message has a place before this one. It rises as headers are resent.
   std::vector<Asked> asked;
@@ -100,15 +105,17 @@ class ReceiverBackpressure {
         give_offer_(std::move(give_offer)) {}
 
   /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
-  void hold(PeerState& peer_state, std::uint32_t message_id);
+  void hold(PeerState& peer_state, const MessageHeader& message);
   /// Call when a new message comes from a peer that is holding messages. Unless `matched`, it counts as forgotten.
   void announced(PeerState& peer_state, const Envelope& envelope, bool matched);
 
   /// How many peers are holding messages that a receive from `source` might match.
   std::uint32_t holders(PeerIndex source) const;
-  void receive_posted(PeerIndex source) {
-    if (!between_rounds_.empty()) wake_for(source);
+  void receive_posted(Receive& receive) {
+    if (!between_rounds_.empty()) wake_for(receive);
   }
+  /// Call when the endpoint begins to close, and so has room for all held headers.
+  void wake_all();
   /// Call when an unexpected message of this peer's has been removed, so that there may be room for held headers.
   void header_freed(PeerState& peer_state) {
     if (!between_rounds_.empty()) share_room(peer_state);
@@ -140,7 +147,12 @@ class ReceiverBackpressure {
   static Receive* still_posted(const BackpressureState::Asked& asked);
 
   PeerState& state_of(const BackpressureState& backpressure) const { return *peer_states_.find(backpressure.peer); }
-  [[gnu::noinline]] void wake_for(PeerIndex source);
+  [[gnu::noinline]] void wake_for(Receive& receive);
+  /// Calls `visit` for each peer that is between rounds now, until it returns false. It may wake that peer.
+  void visit_between_rounds(auto visit);
+  /// Moves the watermark past the next receive after it, if no forgotten message can match that. Returns whether it
+  /// did.
+  bool pass(BackpressureState& backpressure, Receive& receive);
   void share_room(PeerState& peer_state);
   void wake(BackpressureState& backpressure);
   void answered(BackpressureState& backpressure);

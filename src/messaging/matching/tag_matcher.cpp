@@ -25,7 +25,7 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
   receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
   if (!returned_.empty() && fill_from_returned(*receive)) return {};
   if (!unexpected_.empty() && fill_from_unexpected(*receive)) return {};
-  if (receives_.post(*receive)) backpressure_.receive_posted(from);
+  if (receives_.post(*receive)) backpressure_.receive_posted(*receive);
   return {};
 }
 
@@ -71,7 +71,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
   } else if (receives_.post(*peek)) {
     ++statistics_.peeks_deferred;
     peek->outstanding = holders;
-    backpressure_.receive_posted(from);
+    backpressure_.receive_posted(*peek);
   }
   return {};
 }
@@ -150,7 +150,7 @@ bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& mes
     if (completions_.closing()) {
       refuse(peer_state, message);
     } else if (unexpected_.header_allowance(peer_state) == 0 || !keep_in_order(peer_state, message, first)) {
-      backpressure_.hold(peer_state, message.id);
+      backpressure_.hold(peer_state, message);
       return true;
     }
   }
@@ -337,7 +337,7 @@ void TagMatcher::begin_close() {
       }
     }
   });
-  backpressure_.receive_posted(kAnySource);
+  backpressure_.wake_all();
 }
 
 }  // namespace sennit::messaging

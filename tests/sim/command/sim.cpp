@@ -247,6 +247,7 @@ void define_flood(CLI::App& command) {
   command.add_option("--messages", options->messages, "From all senders together");
   add_duration<std::milli>(command, "--hold-ms", options->hold, "How late the receives come; 30000 by default");
   add_size(command, "--size", options->message_bytes, "Of each message");
+  command.add_flag("--by-tag", options->by_tag, "Each message has a tag of its own, and each receive asks for one");
   define_scenario(command, 1, [options](const auto& scenario) { return sim::run_flood(scenario, *options); });
 }
 

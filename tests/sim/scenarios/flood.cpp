@@ -20,10 +20,11 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
 
   for (Node node = first_sender; node < cluster.size(); ++node) {
     Member& sender = cluster[node];
-    sender.start(cluster.now(), [&, next = Tag{0}]() mutable {
-      while (next < each && sender.send(kReceiver, next, source)) ++next;
-      return next == each && sender.pending() == 0;
-    });
+    sender.start(cluster.now(),
+                 [&, first = options.by_tag ? (node - first_sender) * each : 0, next = Tag{0}]() mutable {
+                   while (next < each && sender.send(kReceiver, first + next, source)) ++next;
+                   return next == each && sender.pending() == 0;
+                 });
   }
   cluster.run_for(options.hold);
 
@@ -38,13 +39,14 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
   Member& receiver = cluster[kReceiver];
   std::vector<std::uint32_t> receive_of(all);
   receiver.on_completion = [&](const Completion& completion, Node from) {
-    if (completion.status.ok()) receive_of.at((from - first_sender) * each + completion.tag) = completion.label;
+    if (completion.status.ok()) receive_of.at((from - first_sender) * each + completion.tag % each) = completion.label;
   };
   const Time released = cluster.now();
   receiver.start(released, [&, posted = 0U]() mutable {
     while (posted < all && receiver.pending() < kFloodReceivesAtOnce) {
+      const Tag tag = posted++, ignore = options.by_tag ? 0 : ~Tag{0};
       receiver.accept(
-          receiver.messenger().receive(messaging::kAnySource, 0, sink, {.ignore = ~Tag{0}, .label = ++posted}));
+          receiver.messenger().receive(messaging::kAnySource, tag, sink, {.ignore = ignore, .label = posted}));
     }
     return posted == all && receiver.pending() == 0;
   });

@@ -9,6 +9,7 @@ struct FloodOptions {
   std::uint64_t messages = 10'000'000;  ///< From all senders together.
   std::size_t message_bytes = 4096;
   Duration hold = std::chrono::seconds(30);
+  bool by_tag = false;  ///< Each message has a tag of its own, and each receive asks for one.
 };
 
 /// The senders offer their messages as fast as the library takes them. The receiver posts nothing until `hold` is over,
