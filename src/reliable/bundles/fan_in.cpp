@@ -158,8 +158,9 @@ void FanIn::attend_parked(ActiveSession& active, Time now) {
 
 void FanIn::attend_carrying(ActiveSession& active, Time now) {
   if (now >= errand_.due) {
-    // If the path is at fault, each session must find that out for itself.
-    if (liveness_.time_against(active.peer, now) > liveness_.short_silence()) return abandon(now);
+    // If the path is at fault, each session must find that out for itself. Where the receiver's machine does the
+    // asking, its word is two heartbeats old before the next comes.
+    if (liveness_.time_against(active.peer, now) > liveness_.deadline() / 4) return abandon(now);
     renew(active, now);
   }
   if (active.out.highest_echo() < errand_.asked) return;
