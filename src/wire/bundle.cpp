@@ -25,21 +25,26 @@ void write_segment_prefix(std::byte* to, std::uint64_t carrier_id) {
 }
 
 void write_fan_in_prefix(std::byte* to, Segment::Place place) {
-  Writer(to + kChecksumBytes).put<2>(place.number).put<2>(place.count).put<4>(0);
+  Writer(to + kChecksumBytes).put<2>(place.number).put<2>(place.count).put<2>(place.rest_bytes).put<2>(0);
   to[kPrefixBytes - 1] = std::byte(Kind::bundle) | Segment::kFanInFlag;
   add_checksum({to, kPrefixBytes});
 }
 
 std::optional<Segment::Place> read_fan_in_prefix(ConstBytes segment) {
   const Segment::Place place{load<std::uint16_t>(&segment[kChecksumBytes]),
-                             load<std::uint16_t>(&segment[kChecksumBytes + 2])};
-  if (place.number >= place.count || !checksum_holds(segment.first(kPrefixBytes))) return std::nullopt;
+                             load<std::uint16_t>(&segment[kChecksumBytes + 2]),
+                             load<std::uint16_t>(&segment[kChecksumBytes + 4])};
+  if (place.number >= place.count || place.rest_bytes > segment.size() - kPrefixBytes || !checksum_holds(segment.first(kPrefixBytes))) return std::nullopt;
   return place;
 }
 
+std::byte* write_label(std::byte* to, std::uint8_t slot, std::size_t packet_bytes) {
+  Writer(to).put<1>(slot).put<2>(packet_bytes);
+  return to + Segment::kLabelBytes;
+}
+
 Bytes write_labelled(std::byte* to, std::uint8_t slot, ConstBytes packet) {
-  Writer(to).put<1>(slot).put<2>(packet.size());
-  std::memcpy(to + Segment::kLabelBytes, packet.data(), packet.size());
+  std::memcpy(write_label(to, slot, packet.size()), packet.data(), packet.size());
   return {to + Segment::kLabelBytes, packet.size()};
 }
 

@@ -1,7 +1,8 @@
 // A bundle takes session packets for several endpoints of one machine to one of them, the *carrier*, in one send. It is
 // a burst of *segments*, each of which stands alone: the common prefix, with the id of the sender's session with the
 // carrier, and then whole packets. A *fan-in* bundle takes the packets of several endpoints of one machine to one
-// receiver, and its prefixes number the segments instead. docs/internals/bundles.md draws the layout.
+// receiver. Its prefixes number the segments instead, and a packet may go on in the next segment.
+// docs/internals/bundles.md and fan-in.md draw the layouts.
 #pragma once
 
 #include <optional>
@@ -24,6 +25,7 @@ struct Segment {
   /// Which segment of its bundle one is, from 0, and how many there are.
   struct Place {
     std::uint16_t number = 0, count = 0;
+    std::uint16_t rest_bytes = 0;  ///< How many bytes after the prefix end a packet that the segment before has begun.
   };
 };
 
@@ -49,8 +51,9 @@ class BundleMask {
 void write_segment_prefix(std::byte* to, std::uint64_t carrier_id);
 /// Its checksum covers only the rest of the prefix.
 void write_fan_in_prefix(std::byte* to, Segment::Place place);
-/// Returns nothing if the prefix is damaged.
+/// Returns nothing if the prefix is damaged, or promises more than the segment has.
 std::optional<Segment::Place> read_fan_in_prefix(ConstBytes segment);
+std::byte* write_label(std::byte* to, std::uint8_t slot, std::size_t packet_bytes);
 /// Writes the packet behind its label, and returns the copy.
 Bytes write_labelled(std::byte* to, std::uint8_t slot, ConstBytes packet);
 
@@ -61,5 +64,9 @@ struct LabelledPacket {
 
 /// Takes the next packet off the rest of a segment. There is none in the padding, or after a malformed label.
 std::optional<LabelledPacket> next_labelled(Bytes& rest);
+/// Whether what that has left is the start of a packet, and not padding.
+inline bool begins_packet(ConstBytes rest) {
+  return rest.size() > Segment::kLabelBytes && load<std::uint16_t>(&rest[1]) != 0;
+}
 
 }  // namespace sennit::wire

@@ -53,6 +53,34 @@ TEST_P(FanInTest, EverySizeUpToAPacketAndBeyondArrivesOnce) {
   EXPECT_EQ(network.total(&Statistics::retransmissions), 0U);
 }
 
+TEST_P(FanInTest, PacketsOfOverHalfASegmentFillTheSegments) {
+  const std::uint64_t before = network[0].statistics.packets_received;
+  post(700);
+  EXPECT_TRUE(all_arrive(8 * DenseMachine::kDelay));
+  EXPECT_LT(network[0].statistics.packets_received - before, kSenders * 3 / 4);
+}
+
+TEST_P(FanInTest, ASegmentThatIsLostOrLateCostsOnlyThePacketsThatItHasPartsOf) {
+  for (const std::size_t number : {0, 1, 7}) {
+    for (const bool comes_late : {false, true}) {
+      std::optional<Flight> missing;
+      network.passes = [&](Flight& flight) {
+        const auto place = is_fan_in(flight) ? wire::read_fan_in_prefix(flight.bytes) : std::nullopt;
+        if (!place || place->count < kSenders / 2) return true;
+        if (place->number == number) missing = flight;
+        if (place->number == number + 3 && comes_late) network.inject(*missing);
+        return place->number != number;
+      };
+      const std::uint64_t before = network.total(&Statistics::retransmissions);
+      post(1000);
+      ASSERT_TRUE(all_arrive(200ms));
+      EXPECT_TRUE(missing);
+      EXPECT_LE(network.total(&Statistics::retransmissions) - before, 3U);
+      network.run(1s);
+    }
+  }
+}
+
 TEST_P(FanInTest, ALoneMessageGoesDirectlyAndSoDoesASecond) {
   for (const std::size_t sender : {kDirect, kCarrier}) network[sender].send_to(0, 100);
   posted = 200;

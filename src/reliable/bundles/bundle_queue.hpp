@@ -66,10 +66,19 @@ class BundleQueue {
     std::size_t end;
     std::optional<std::uint64_t> carrier_id{};
     wire::Segment::Place next{};  ///< Of its next segment. The count is 0 if it goes directly.
+    bool splits = false;          ///< Whether a packet that does not fit is begun, and goes on in the next segment.
   };
 
-  /// The end in `queue_`, and the size, of the segment that starts at `first` and may have `most_bytes`.
-  std::pair<std::size_t, std::size_t> segment_from(std::size_t first, std::size_t end, std::size_t most_bytes) const;
+  /// What one segment holds.
+  struct Cut {
+    std::size_t end = 0;         ///< In `queue_`, of the packets that it begins.
+    std::size_t bytes = 0;       ///< Its size without padding.
+    std::size_t rest_bytes = 0;  ///< Of its last packet, which are left for the next segment.
+  };
+
+  /// Sets the count and the size of the segments for the `queue_` from `first` on.
+  void count_segments(Send& send, std::size_t first, std::size_t most_bytes) const;
+  Cut cut_after(const Cut& before, const Send& send, std::size_t most_bytes) const;
   bool send_segment(Send& send);
 
   PacketBuilder& packet_builder_;

@@ -56,7 +56,8 @@ bool FanIn::wants_with_care(ActiveSession& active, const Backlog& backlog, Time 
   }
   const link::Trays::Survey others = survey(tag, now);
   if (others.has_carrier) return true;
-  const bool carries = others.asking >= limits_.direct;
+  // The answer to a parked packet has come to our neighbours too, and they are about to go on as we do.
+  const bool carries = others.asking >= limits_.direct || owes_ack;
   begin(carries ? Role::carries : Role::asks, active, now);
   if (carries) {
     active.out.insist_on_answer();
@@ -147,7 +148,11 @@ void FanIn::attend_with_care(Time now) {
   if (is_closed_ && errand_.role != Role::asks) return abandon(now);
   if (errand_.role == Role::parked) return attend_parked(*active, now);
   if (errand_.role == Role::carries) return attend_carrying(*active, now);
-  if (active->out.highest_echo() >= errand_.asked || now - errand_.since > liveness_.interval()) end(now);
+  const bool is_answered = active->out.highest_echo() >= errand_.asked;
+  // The carrier's packet stands in the same queue, behind those of all other machines' first senders.
+  if (is_answered && survey(errand_.receiver.tag, now).has_carrier)
+    pacer_.share_patience(errand_.peer, errand_.since, now);
+  if (is_answered || now - errand_.since > liveness_.interval()) end(now);
 }
 
 void FanIn::attend_parked(ActiveSession& active, Time now) {

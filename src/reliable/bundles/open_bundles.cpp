@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/trays.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -45,6 +47,29 @@ OpenBundles::Bundle& OpenBundles::note_segment(const Address& from, wire::Segmen
 std::optional<Time> OpenBundles::began_at(const Address& from, wire::Segment::Place place) const {
   const auto found = std::ranges::find(bundles_, from, &Bundle::from);
   return found != bundles_.end() && continues(*found, place) ? std::optional(found->began_at) : std::nullopt;
+}
+
+OpenBundles::Start& OpenBundles::start_from(const Address& from) {
+  const auto found = std::ranges::find(bundles_, from, &Bundle::from);
+  return found != bundles_.end() ? found->start : stray_;
+}
+
+Bytes OpenBundles::finish_split(const Address& from, wire::Segment::Place place, ConstBytes rest) {
+  if (rest.empty()) return {};
+  Start& start = start_from(from);
+  if (start.from != from || start.next_segment != place.number || start.bytes.empty()) return {};
+  joined_.assign(start.bytes.begin(), start.bytes.end());
+  joined_.insert(joined_.end(), rest.begin(), rest.end());
+  start.bytes.clear();
+  return joined_;
+}
+
+void OpenBundles::begin_split(const Address& from, wire::Segment::Place place, ConstBytes start) {
+  if (!wire::begins_packet(start) || start.size() > link::Trays::kMostBytes) return;
+  Start& kept = start_from(from);
+  kept.from = from;
+  kept.next_segment = place.number + 1;
+  kept.bytes.assign(start.begin(), start.end());
 }
 
 void OpenBundles::hold(Bundle& bundle, ActiveSession& active) {

@@ -5,7 +5,7 @@
 // packets' own times and sequences say nothing about the path.
 //
 // Invariant: only an authentic packet opens a bundle or prolongs a hold, and no hold outlasts that by more
-// than an answer is allowed to take.
+// than an answer is allowed to take. What is kept of a split packet is checked only once it is whole.
 #pragma once
 
 #include <vector>
@@ -18,6 +18,12 @@ namespace sennit::reliable {
 
 class OpenBundles {
  public:
+  /// The label and the first bytes of a packet that goes on in a later segment.
+  struct Start {
+    Address from{};
+    std::uint16_t next_segment = 0;
+    std::vector<std::byte> bytes{};
+  };
   struct Bundle {
     Address from;
     wire::Segment::Place last{};  ///< Of the latest segment.
@@ -25,6 +31,7 @@ class OpenBundles {
     Time until{};                 ///< When the rest count as lost.
     CongestionSample sample{};    ///< Its packets are the segments.
     std::vector<PeerIndex> held{};
+    Start start{};
   };
 
   OpenBundles(Sessions& sessions, const NetworkEstimates& network, ReadyList& ready_list)
@@ -33,6 +40,11 @@ class OpenBundles {
   /// Call with the first authentic packet of each segment. The result is valid until the next call of any kind.
   Bundle& note_segment(const Address& from, wire::Segment::Place place, Time arrived, Time now);
   std::optional<Time> began_at(const Address& from, wire::Segment::Place place) const;
+  /// Returns the labelled packet whose `rest` the segment begins with, or nothing if its start is missing. It is valid
+  /// until the next call.
+  Bytes finish_split(const Address& from, wire::Segment::Place place, ConstBytes rest);
+  /// Call with what follows the segment's last whole packet.
+  void begin_split(const Address& from, wire::Segment::Place place, ConstBytes start);
   void hold(Bundle& bundle, ActiveSession& active);
   /// Call after all the packets of that segment.
   void end_segment(Bundle& bundle);
@@ -48,11 +60,14 @@ class OpenBundles {
     return bundle.last.count == place.count && place.number != 0;
   }
   void release(Bundle& bundle);
+  Start& start_from(const Address& from);
 
   Sessions& sessions_;
   const NetworkEstimates& network_;
   ReadyList& ready_list_;
   std::vector<Bundle> bundles_;
+  Start stray_;  ///< For all bundles that have had no authentic packet yet.
+  std::vector<std::byte> joined_;
   Time deadline_ = kNever;  ///< No later than any `until`.
 };
 

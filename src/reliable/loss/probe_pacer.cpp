@@ -61,7 +61,7 @@ Time ProbePacer::patient_until(PeerIndex peer, Time now) {
 
 // One late answer may only have been held up by an outage. It takes a run of them to show that the peer is behind.
 void ProbePacer::answered(PeerIndex peer, Time then, Time now) {
-  const Duration after_one = timeout_ / 16;
+  const Duration after_one = patience_after_one();
   link::RemoteProcess& shared = machine_.process_at(peers_.address_of(peer), now);
   const Duration most =
       std::max(patient_until(peer, now), shared.patient_until.get()) > now - after_one ? longest_patience() : after_one;
@@ -69,6 +69,11 @@ void ProbePacer::answered(PeerIndex peer, Time then, Time now) {
   records_[peer].patient = ticks_of(until);
   shared.patient_until.raise(until);
   shared.answered_at.raise(then);
+}
+
+void ProbePacer::share_patience(PeerIndex peer, Time then, Time now) {
+  machine_.process_at(peers_.address_of(peer), now)
+      .patient_until.raise(now + std::min(2 * (now - then), patience_after_one()));
 }
 
 Time ProbePacer::time_of(std::uint32_t ticks, Time latest) const {

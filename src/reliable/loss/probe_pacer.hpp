@@ -48,6 +48,8 @@ class ProbePacer {
   Time patient_until(PeerIndex peer, Time now);
   /// Call when the peer has answered a padded packet that left at `then`.
   void answered(PeerIndex peer, Time then, Time now);
+  /// Call when it has answered another packet that left at `then`, behind which a neighbour's is waiting.
+  void share_patience(PeerIndex peer, Time then, Time now);
   /// Call when the peer answers any packet for the first time. That pays for two probes, enough at 30% loss each way.
   void earn_probes(PeerIndex peer, Time then, Time now) {
     if (records_[peer].awaits_answer) share_answer(peer, then, now);
@@ -84,6 +86,7 @@ class ProbePacer {
   /// The last time up to `latest` that had these ticks.
   Time time_of(std::uint32_t ticks, Time latest) const;
   Duration longest_patience() const { return timeout_ / 6; }
+  Duration patience_after_one() const { return timeout_ / 16; }
   void share_answer(PeerIndex peer, Time then, Time now);
 
   const PeerTable& peers_;

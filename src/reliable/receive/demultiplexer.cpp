@@ -117,7 +117,10 @@ void Demultiplexer::take_fan_in(const Arrival& arrival, Bytes segment, Time now)
   }
   const Time arrived = true_arrival(arrival, now);
   OpenBundles::Bundle* bundle = nullptr;
-  for (Bytes body = segment.subspan(wire::kPrefixBytes); const auto labelled = wire::next_labelled(body);) {
+  Bytes joined = open_bundles_.finish_split(arrival.from, *place, segment.subspan(wire::kPrefixBytes, place->rest_bytes));
+  Bytes body = segment.subspan(wire::kPrefixBytes + place->rest_bytes);
+  for (auto labelled = wire::next_labelled(joined); labelled || (labelled = wire::next_labelled(body));
+       labelled.reset()) {
     Bytes packet = labelled->packet;
     ++statistics_.packets_fanned_in;
     if (!wire::belongs_to_session(packet) || labelled->slot > wire::Segment::kCarriers) {
@@ -138,6 +141,7 @@ void Demultiplexer::take_fan_in(const Arrival& arrival, Bytes segment, Time now)
     input.finish(input.took_any() ? &bundle->sample : nullptr);
     if (input.took_any()) open_bundles_.hold(*bundle, active_sessions_.of(*peer, now));
   }
+  open_bundles_.begin_split(arrival.from, *place, body);
   if (bundle != nullptr) open_bundles_.end_segment(*bundle);
 }
 

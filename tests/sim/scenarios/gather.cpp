@@ -102,6 +102,9 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
   figures.add("time", cluster.now() - start);
   const double payload = 1.0 * (options.ranks - 1) * options.steps * options.message_bytes;
   figures.add("bytes_read_for_each_sent", cluster.total(&Statistics::bytes_received) / std::max(payload, 1.0));
+  if (options.steps == 1) {
+    figures.add("roots_bytes_for_each_sent", cluster[0].process().statistics().bytes_received / std::max(payload, 1.0));
+  }
   figures.add("first_root_bytes", cluster.weigh(0));
   for (const auto& [name, count] : {std::pair("packets", &Statistics::packets_sent),
                                     {"grants", &Statistics::grants},
