@@ -54,6 +54,20 @@ TEST(Incast, NamingTheSendersOfAGatherAddsFewPackets) {
   EXPECT_LT(named["packets_on_its_link_per_sender"], 1.5 * from_any["packets_on_its_link_per_sender"]);
 }
 
+// The root's machine is already asking the senders' machines, so they hear of it only by its questions.
+TEST(Incast, CarriersWaitForARootThatHasLongBeenWaitingForThem) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 64;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(300);
+  const Figures figures = run_incast(
+      scenario,
+      {.senders = 8192, .message_bytes = 488, .first_contact = true, .senders_compute = std::chrono::seconds(3)});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LT(figures["carriers_missed"], 16) << "of 128";
+}
+
 TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
   EXPECT_LE(run_incast({.settings = {.encrypt = false}}, {.message_bytes = 4096})["times_ideal"], 2);
 }
