@@ -34,7 +34,9 @@ std::optional<Segment::Place> read_fan_in_prefix(ConstBytes segment) {
   const Segment::Place place{load<std::uint16_t>(&segment[kChecksumBytes]),
                              load<std::uint16_t>(&segment[kChecksumBytes + 2]),
                              load<std::uint16_t>(&segment[kChecksumBytes + 4])};
-  if (place.number >= place.count || place.rest_bytes > segment.size() - kPrefixBytes || !checksum_holds(segment.first(kPrefixBytes))) return std::nullopt;
+  if (place.number >= place.count || place.rest_bytes > segment.size() - kPrefixBytes ||
+      !checksum_holds(segment.first(kPrefixBytes)))
+    return std::nullopt;
   return place;
 }
 

@@ -47,7 +47,8 @@ bool deal_out(int socket, bool is_ipv4, std::size_t spares) {
 
 }  // namespace
 
-SpareSockets::SpareSockets(int first, const Address& own, std::size_t count, const std::function<FileDescriptor()>& open)
+SpareSockets::SpareSockets(int first, const Address& own, std::size_t count,
+                           const std::function<FileDescriptor()>& open)
     : any_readable_(FileDescriptor::not_inherited([] { return ::epoll_create1(EPOLL_CLOEXEC); })) {
   const auto watch = [this](int socket) {
     epoll_event event{.events = EPOLLIN, .data = {.fd = socket}};

@@ -3,8 +3,8 @@
 // An ordinary user's socket gets at most net.core.rmem_max, which is 208 KB by default before Linux 6.18. A process
 // that waits for its core can then be granted very little. So further sockets share the endpoint's address
 // (SO_REUSEPORT), the kernel deals arrivals out among them at random, and the reader puts them back in order by the
-// kernel's timestamps. Together they behave as one large socket. Small packets are dealt out by their sender instead, so
-// that a reader which awaits a reply can watch its socket directly. journal/stock-kernels.md has the measurements.
+// kernel's timestamps. Together they behave as one large socket. Small packets are dealt out by their sender instead,
+// so that a reader which awaits a reply can watch its socket directly. journal/stock-kernels.md has the measurements.
 #pragma once
 
 #include <array>

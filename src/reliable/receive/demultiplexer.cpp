@@ -117,7 +117,8 @@ void Demultiplexer::take_fan_in(const Arrival& arrival, Bytes segment, Time now)
   }
   const Time arrived = true_arrival(arrival, now);
   OpenBundles::Bundle* bundle = nullptr;
-  Bytes joined = open_bundles_.finish_split(arrival.from, *place, segment.subspan(wire::kPrefixBytes, place->rest_bytes));
+  Bytes joined =
+      open_bundles_.finish_split(arrival.from, *place, segment.subspan(wire::kPrefixBytes, place->rest_bytes));
   Bytes body = segment.subspan(wire::kPrefixBytes + place->rest_bytes);
   for (auto labelled = wire::next_labelled(joined); labelled || (labelled = wire::next_labelled(body));
        labelled.reset()) {
