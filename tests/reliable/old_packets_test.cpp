@@ -161,6 +161,15 @@ TEST_P(OldPackets, AnIntroductionOfUnknownAgeCostsOneRoundTrip) {
   EXPECT_TRUE(a.endings.empty());
 }
 
+TEST_P(OldPackets, ABurstDoesNotInheritTheAgeOfTheIntroductionBeforeIt) {
+  a.named = b.incarnation;
+  wire.now = a.named_by = kStart + kTimeout - kTimeout / kPartsPerDrift - 1ms;
+  wire.state = [&](const Side&, Packet&) { return a.statistics.bytes_sent < 10'000 ? 10us : 2ms; };
+  EXPECT_TRUE(deliver(a, b, 100'000));
+  EXPECT_EQ(b.statistics.dropped_no_session, 0U);
+  EXPECT_EQ(b.statistics.dropped_too_old, 0U);
+}
+
 TEST_P(OldPackets, AnEndpointThatLearntOfItsPeersLateMakesNoIntroduction) {
   wire.run(a, b, 1min);
   a.named = b.incarnation;

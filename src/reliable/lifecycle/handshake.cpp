@@ -34,7 +34,7 @@ void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
 void Handshake::introduce(PeerIndex peer, const wire::Hello& foreseen, Time now) {
   ActiveSession& active = adopt(peer, foreseen, now);
   active_sessions_.rewind(active, now);
-  active.confirmation.introduce(now);
+  active.confirmation.introduce();
   confirm(active);
   ++statistics_.sessions_opened;
   ++statistics_.introductions;
@@ -232,6 +232,7 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
   ActiveSession& active = active_sessions_.open(peer, hello, now);
   count_in_crowd(peer, now);
   active.note_peer_heard(now);
+  active.confirmation.opened(now);
   active.confirmation.answer(hello);
   active.handshake_timer = {};
   ready_list_.mark_ready(active);

@@ -97,9 +97,9 @@ bool PacketInput::Run::is_recent(const wire::SessionPacket& packet) {
     const Time asked = clock.earliest(wire::time_of(*packet.ack.echo));
     peer_clock_.sent_after(header.timestamp, asked + packet.ack.ack_delay.value_or(Duration::zero()), present, limit);
   }
-  // Until it has heard from us, the peer sends nothing without a hello.
-  if (active_.confirmation.introduces() && !header.has_hello)
-    peer_clock_.sent_after(header.timestamp, clock.earliest(active_.confirmation.introduced_at()), present, limit);
+  // Until it has heard from us, the peer sends no data without a hello. A burst's only echo is in its last packet.
+  if (const auto opened = active_.confirmation.opened_at(); opened && !header.has_hello && !header.has_ack)
+    peer_clock_.sent_after(header.timestamp, clock.earliest(*opened), present, limit);
   if (!peer_clock_.admits(header.timestamp, present, limit)) return false;
   rx_.proof_of_life_.note_age(active_.peer, peer_clock_.age_of(header.timestamp, present), now_);
   return true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "wire/hello.hpp"
 
 namespace sennit::reliable {
@@ -13,13 +15,13 @@ class Confirmation {
   /// Call when a packet of the session has come from the peer, which therefore holds it.
   void peer_heard() { pending_ = false; }
 
+  void opened(Time now) { opened_at_ = now; }
+  /// When we opened the session, if it has been active ever since.
+  std::optional<Time> opened_at() const { return opened_at_; }
+
   /// Whether we opened the session without a round trip (0-RTT), and no hello of the peer's has come since.
   bool introduces() const { return introduces_; }
-  void introduce(Time now) {
-    introduces_ = true;
-    introduced_at_ = now;
-  }
-  Time introduced_at() const { return introduced_at_; }
+  void introduce() { introduces_ = true; }
   /// Call with each hello of the peer's that our confirmation should answer.
   void answer(const wire::Hello& hello) {
     echo_ = hello.timestamp;
@@ -30,7 +32,7 @@ class Confirmation {
 
  private:
   wire::Timestamp echo_ = 0;
-  Time introduced_at_{};
+  std::optional<Time> opened_at_;
   bool pending_ = false;
   bool introduces_ = false;
 };
