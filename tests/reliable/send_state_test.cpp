@@ -54,6 +54,22 @@ TEST(SendState, ADormantSessionAsksForAnAnswerAndNoGrantIfOnePacketWaits) {
   EXPECT_TRUE(out.must_request()) << "in case more has been posted meanwhile";
 }
 
+// A sender that may neither send nor ask would wait for a delayed ACK.
+TEST(SendState, TheLastBytesOfABacklogLeaveOrAskForAGrantWhateverIsLeftOfIt) {
+  Statistics statistics;
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter(1);
+  const Time now = Time{} + 1s;
+  constexpr std::uint64_t kBacklog = 50, kPayload = 10;
+  for (wire::Offset limit = 0; limit < 300; ++limit) {
+    SendState out(0, network, jitter, now);
+    ASSERT_TRUE(out.take({.limit = limit, .echo = out.next_timestamp(now)}, true, now, now));
+    wire::AckFrame frame;
+    out.describe(frame, kBacklog, kPayload, TurnEnd{});
+    EXPECT_NE(out.credit(kBacklog, kPayload) > kBacklog, frame.ack_request == wire::AckRequest::ack_soon) << limit;
+  }
+}
+
 TEST(SendState, OnceTheRetransmissionBudgetIsSpentEachAckAllowsOneRetransmission) {
   Statistics statistics;
   NetworkEstimates network{PacketClock(statistics)};

@@ -38,7 +38,9 @@ std::uint64_t SendState::unused_grant() const {
 std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   if (withheld_) return 0;
   const std::uint64_t granted = unused_grant();
-  return fits_one_packet(backlog, packet_payload) ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
+  // A backlog that ends within the grant asks for no other, so it must leave however little of the grant is left.
+  const bool may_send_all = stream.end() + backlog <= limit_ || fits_one_packet(backlog, packet_payload);
+  return may_send_all ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
 }
 
 bool SendState::may_overdraw(std::size_t packet_payload) const {
