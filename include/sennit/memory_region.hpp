@@ -34,7 +34,7 @@ struct RegionOptions {
 };
 
 /// Memory that peers with its key may access through any endpoint of the domain. Local buffers need not be
-/// registered, but a provider that needs registration sends from those that are without a copy.
+/// registered.
 ///
 /// `Domain::allocate` makes one that owns its memory. Prefer that, unless the data must stay where it is.
 class SENNIT_API MemoryRegion {

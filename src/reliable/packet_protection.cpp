@@ -32,7 +32,7 @@ void PacketProtection::seal(Bytes to, std::size_t packet_bytes, const wire::Head
   SENNIT_ASSERT(state.out.overhead_bytes() == overhead_bytes());
   const std::uint64_t number = take_numbers((to.size() + packet_bytes - 1) / packet_bytes, state);
   const auto next_piece = [&, offset = header.offset]() mutable {
-    const ConstBytes piece = stream.piece_at(offset).bytes;
+    const ConstBytes piece = stream.piece_at(offset);
     offset += piece.size();
     return piece;
   };

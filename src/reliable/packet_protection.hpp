@@ -25,8 +25,6 @@ class PacketProtection {
 
   PacketProtection(bool encrypt, const Secret& job_key, std::uint64_t incarnation);
 
-  /// Whether a device may send a payload from where it lies, which it cannot if that must be encrypted.
-  bool may_lend() const { return !job_key_; }
   /// The bytes of each packet that are header and trailer.
   std::size_t overhead_bytes() const { return wire::Header::kBytes + (job_key_ ? wire::PacketKey::kTrailerBytes : 0); }
 

@@ -19,7 +19,6 @@ void PathClient::send_burst(const Address& peer, const paths::Departure& departu
   for (packet_builder_.begin_apart(); left > 0 && packet_builder_.begin_packet(departure, packet_bytes); --left) {
     std::memset(packet_builder_.extend(padding), 0, padding);
     packet_builder_.end_packet();
-    packet_builder_.bind_to_envelope();
   }
 }
 

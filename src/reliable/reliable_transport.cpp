@@ -105,12 +105,6 @@ class ReliableTransport final : public Transport {
     return lane_input_.stop_reading() && provider_.prepare_to_sleep() && carrier_.prepare_to_sleep();
   }
 
-  void memory_registered(ConstBytes range) override { records_.device_buffers().register_memory(range); }
-  void memory_deregistered(ConstBytes range) override {
-    active_sessions_.for_each([&](ActiveSession& active) { active.out.stream.detach(range); });
-    records_.device_buffers().deregister_memory(range);
-  }
-
   void begin_close() override {
     handshake_.turn_away_newcomers();
     lane_output_.stop_sharing();
@@ -309,7 +303,7 @@ class ReliableTransport final : public Transport {
   lanes::SharedCopies copies_{crew_};
   LaneOutput lane_output_{provider_, crew_, options_.least_lane_bytes, options_.least_lane_peers, statistics_};
   PacketBuilder packet_builder_{provider_, statistics_, &lane_output_};
-  SentRecords records_{provider_, packet_builder_, client_, lane_output_};
+  SentRecords records_{client_, lane_output_};
   Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
   Liveness liveness_{options_.settings.peer_timeout, jitter_.next(),
                      [this](PeerIndex peer, Time now) { return word_of(peer, now); }};
@@ -345,7 +339,7 @@ class ReliableTransport final : public Transport {
   FanIn fan_in_{options_, sessions_, active_sessions_, liveness_,    network_,    pacer_,
                 paths_,   carrier_,  bundler_,         transmitter_, ready_list_, statistics_};
   TxScheduler tx_scheduler_{client_, ready_list_,     active_sessions_, transmitter_, short_path_, bundler_, fan_in_,
-                            grants_, packet_builder_, records_,         network_,     statistics_, tracer_};
+                            grants_, packet_builder_, lane_output_,     network_,     statistics_, tracer_};
 
   // The life of a session.
   ResetRepeater resets_{sessions_, link_, hellos_};

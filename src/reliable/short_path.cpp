@@ -75,7 +75,6 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
       {.session_id = active.ids.outgoing, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true},
       turn.size_bytes() - wire::Header::kBytes, out.stream, active.protection);
   packet_builder_.end_packet();
-  packet_builder_.bind_to_envelope();
 
   active.note_packet(now);
   active.in.expect(false, out.rtt().pto(), now);

@@ -12,6 +12,7 @@
 
 #include "paths/paths.hpp"
 #include "reliable/loss/probe_pacer.hpp"
+#include "reliable/send/packet_builder.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
 

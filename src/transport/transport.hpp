@@ -240,12 +240,6 @@ class Transport : public TransportNotes {
   virtual int wait_descriptor() const = 0;
   virtual bool prepare_to_sleep() = 0;
 
-  // The application's registered memory.
-
-  virtual void memory_registered(ConstBytes range) = 0;
-  /// Call when the application closes a region.
-  virtual void memory_deregistered(ConstBytes range) = 0;
-
   // Closing.
 
   /// Opens no more sessions. Sends what the client still has, waits until peers have it, and announces the close to

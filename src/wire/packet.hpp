@@ -41,10 +41,6 @@ inline bool belongs_to_session(ConstBytes packet) {
 }
 
 inline void add_checksum(Bytes packet) { store(packet.data(), Checksum().add(packet.subspan(kChecksumBytes)).value()); }
-/// For a packet that goes on with `rest`, which lies elsewhere.
-inline void add_checksum(Bytes start, ConstBytes rest) {
-  store(start.data(), Checksum().add(start.subspan(kChecksumBytes)).add(rest).value());
-}
 inline bool checksum_holds(ConstBytes packet) {
   return load<std::uint32_t>(packet.data()) == Checksum().add(packet.subspan(kChecksumBytes)).value();
 }

@@ -20,8 +20,6 @@ class CountingTransport final : public Transport {
   void request_send(PeerIndex) override {}
   void watch(PeerIndex) override {}
   void abort(PeerIndex, Errc) override {}
-  void memory_registered(ConstBytes) override {}
-  void memory_deregistered(ConstBytes) override {}
   void begin_close() override {}
   std::size_t lingering_peers() const override { return 0; }
 

@@ -71,9 +71,7 @@ class RegionState : public InDomain {
       throw Error(Errc::invalid_argument, "a sparse region must be one range of addresses");
     }
     for (const Bytes piece : memory.pieces()) {
-      if (piece.empty() || options.sparse) continue;
-      if (!owned_.start) require_accessible(piece, options.rights);
-      pieces_.push_back(piece);
+      if (!piece.empty() && !options.sparse && !owned_.start) require_accessible(piece, options.rights);
     }
     watch_all_threads_for_exit();  // The memory's owner may be a static object that is younger than the domain.
     const auto locked = lock();
@@ -85,7 +83,6 @@ class RegionState : public InDomain {
     }
     if (!owned_.start && memory.size_bytes() != 0) domain().exit_guard.region_lent(start_.key);
     mark_as_remote(options.write_counter);
-    tell_transports(&Transport::memory_registered);
   }
 
   ~RegionState() {
@@ -93,7 +90,6 @@ class RegionState : public InDomain {
     using Cause = messaging::ClosedKeys::Cause;
     domain().regions.close(start_.key, std::uncaught_exceptions() != 0 ? Cause::exception : Cause::program);
     domain().program.region_closed();
-    tell_transports(&Transport::memory_deregistered);
   }
 
   RemoteAddress start() const { return start_; }
@@ -112,22 +108,8 @@ class RegionState : public InDomain {
       throw Error(Errc::invalid_argument, "a region's counter must belong to its own domain");
   }
 
-  void tell_transports(void (Transport::*tell)(ConstBytes)) {
-    bool broken = false;
-    progress().poller().for_each([&](PolledTransport& polled) {
-      try {
-        for (const ConstBytes piece : pieces_) (polled.transport().*tell)(piece);
-      } catch (const std::bad_alloc&) {
-        polled.break_down();
-        broken = true;
-      }
-    });
-    if (broken) progress().posted();  // It goes now, or it might still hold memory that is no longer ours.
-  }
-
   const RemoteAddress start_;
   const Allocation owned_;  ///< Empty if the memory was lent.
-  std::vector<ConstBytes> pieces_;
 };
 
 }  // namespace sennit::fabric

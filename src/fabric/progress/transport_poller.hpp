@@ -119,12 +119,6 @@ class TransportPoller {
   /// it is due now.
   std::optional<Time> prepare_to_sleep(Time now, PollList& watched);
 
-  /// Calls `visit(transport)` for every transport, parked or not.
-  template <class Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [descriptor, polled] : by_descriptor_) visit(*polled);
-  }
-
   /// Leaves the transports that cost a system call out of the passes of the next two microseconds. Call it after a pass
   /// that found nothing.
   void rest_sockets(Time now) {

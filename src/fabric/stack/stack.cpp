@@ -254,11 +254,6 @@ std::span<std::uint64_t> Stack::open_inboxes() {
 }
 
 void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {
-  peers_->domain().regions.for_each([&](const messaging::Region& region) {
-    for (const Bytes piece : region.pieces) {
-      if (!piece.empty()) transport.memory_registered(piece);
-    }
-  });
   polled.emplace(peers_->progress().poller(), transport, cost, [this](Errc cause) { stop(cause); });
 }
 

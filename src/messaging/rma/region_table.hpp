@@ -107,12 +107,6 @@ class RegionTable {
   /// Why an access fails whose region `find` has not found.
   Errc refusal_of(RegionKey key) const;
 
-  /// Calls `visit(region)` for each.
-  template <class Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [key, region] : regions_) visit(region);
-  }
-
  private:
   std::unordered_map<RegionKey, Region> regions_;
   ClosedKeys closed_keys_;

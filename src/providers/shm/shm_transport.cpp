@@ -192,8 +192,6 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   // There is no device.
-  void memory_registered(ConstBytes) override {}
-  void memory_deregistered(ConstBytes) override {}
 
   void begin_close() override {
     closing_ = true;

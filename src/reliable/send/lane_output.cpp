@@ -30,7 +30,7 @@ std::size_t first_from(std::uint64_t bits, int start) {
 bool LaneBurst::gather(SendStream& stream) {
   std::size_t done = 0;
   for (ConstBytes& piece : pieces) {
-    piece = stream.piece_at(header.offset + done).bytes;
+    piece = stream.piece_at(header.offset + done);
     done += piece.size();
     if (done >= bytes) return true;
   }

@@ -22,6 +22,7 @@
 #include "lanes/crew.hpp"
 #include "paths/path.hpp"
 #include "reliable/send/send_stream.hpp"
+#include "sennit/datagram_provider.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/burst_codec.hpp"
 

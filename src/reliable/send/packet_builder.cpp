@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::size_t kMostWaitingBursts = 64;
 constexpr std::size_t kStagingBytes = 256 << 10;
-constexpr std::size_t kLeastLentBytes = 256;  // Below this a descriptor costs more than a copy.
 
 ProviderLimits checked(ProviderLimits limits) {
   if (limits.packet_bytes < ProviderLimits::least_packet_bytes || limits.burst_packets == 0 ||
@@ -74,29 +73,22 @@ Bytes PacketBuilder::add_packets(const paths::Departure& departure, std::size_t 
   Draft& burst = waiting_.back();
   const std::size_t count = std::min(most, burst.most_packets - burst.packets), size = count * packet_bytes;
   burst.packets += count;
-  burst.bytes += size;
-  waiting_bytes_ += size;
   return {extend(size), size};
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
   if (waiting_.empty()) return false;
   const Draft& last = waiting_.back();
-  return last.packets < last.most_packets && last.packet_bytes == packet_bytes &&
-         last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
-         last.flow == departure.flow && last.ecn == departure.ecn;
+  const Burst& route = last.route;
+  return last.packets < last.most_packets && route.packet_bytes == packet_bytes &&
+         last.bytes() == last.packets * packet_bytes && route.to == departure.to &&
+         route.adapter == departure.adapter && route.flow == departure.flow && route.ecn == departure.ecn;
 }
 
 void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t packet_bytes) {
-  waiting_.push_back({.to = departure.to,
-                      .adapter = departure.adapter,
-                      .flow = departure.flow,
-                      .ecn = departure.ecn,
-                      .first_piece = pieces_.size(),
-                      .packet_bytes = packet_bytes,
-                      .most_packets = departure.offload ? packets_in_burst(limits_, packet_bytes) : 1,
-                      .staging_start = head_});
-  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
+  waiting_.push_back({.route = {departure.to, {}, packet_bytes, departure.flow, departure.adapter, departure.ecn},
+                      .staged = {{&staging_[head_], 0}, staging_key_},
+                      .most_packets = departure.offload ? packets_in_burst(limits_, packet_bytes) : 1});
 }
 
 void PacketBuilder::start_packet(const paths::Departure& departure) {
@@ -106,7 +98,6 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
     add(departure.envelope);
   }
   packet_ = &staging_[head_];
-  packet_size_ = 0;
 }
 
 // If the ring has room, this leaves `head_` at its start.
@@ -116,7 +107,7 @@ bool PacketBuilder::has_room_for_burst() {
     return true;
   }
   if (waiting_.size() >= kMostWaitingBursts) return false;
-  const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
+  const std::size_t tail = unfinished_.empty() ? start_of(waiting_.front()) : unfinished_.front();
   if (head_ < tail) return head_ + burst_room_ < tail;
   if (head_ + burst_room_ < staging_bytes_) return true;
   if (burst_room_ >= tail) return false;
@@ -125,46 +116,20 @@ bool PacketBuilder::has_room_for_burst() {
 }
 
 std::byte* PacketBuilder::extend(std::size_t size) {
-  std::byte* start = &staging_[head_];
-  ConstBytes& last = pieces_.back().bytes;
-  if (last.data() + last.size() == start) {
-    last = {last.data(), last.size() + size};
-  } else {
-    pieces_.push_back({{start, size}, staging_key_});
-  }
-  head_ += size;
-  packet_size_ += size;
-  return start;
-}
-
-bool PacketBuilder::lend(ConstBytes bytes, MemoryKey key) {
-  // The burst needs room for this piece and for a staged one after it. A packet for a relay is hashed in one piece.
-  const bool has_room = pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces;
-  if (!has_room || relay_key_ != nullptr || bytes.size() < kLeastLentBytes) return false;
-  pieces_.push_back({bytes, key});
-  packet_size_ += bytes.size();
-  return true;
-}
-
-void PacketBuilder::bind_to_envelope() {
-  if (relay_key_ != nullptr) [[unlikely]] {
-    relay_key_->bind_packet({packet_ - envelope_size_, envelope_size_ + packet_size_});
-  }
+  ConstBytes& burst = waiting_.back().staged.bytes;
+  SENNIT_ASSERT(burst.data() + burst.size() == &staging_[head_]);
+  burst = {burst.data(), burst.size() + size};
+  waiting_bytes_ += size;
+  return &staging_[std::exchange(head_, head_ + size)];
 }
 
 void PacketBuilder::end_packet() {
-  SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
-  SENNIT_ASSERT(head_ <= staging_bytes_);
+  const Bytes whole{packet_ - envelope_size_, envelope_size_ + staged().size()};
+  SENNIT_ASSERT(whole.size() <= waiting_.back().route.packet_bytes && head_ <= staging_bytes_);
   ++waiting_.back().packets;
-  waiting_.back().bytes += envelope_size_ + packet_size_;
-  waiting_bytes_ += envelope_size_ + packet_size_;
-}
-
-void PacketBuilder::append(ConstBytes bytes) {
-  add(bytes);
-  SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
-  waiting_.back().bytes += bytes.size();
-  waiting_bytes_ += bytes.size();
+  if (relay_key_ != nullptr) [[unlikely]] {
+    relay_key_->bind_packet(whole);
+  }
 }
 
 bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes packet) {
@@ -176,16 +141,7 @@ bool PacketBuilder::add_copy(const paths::Departure& departure, std::size_t pack
   if (!begin_packet(departure, packet_bytes)) return false;
   if (!packet.empty()) add(packet);
   end_packet();
-  bind_to_envelope();
   return true;
-}
-
-Burst PacketBuilder::burst_at(std::size_t index) const {
-  const Draft& draft = waiting_[index];
-  const std::size_t end = index + 1 < waiting_.size() ? waiting_[index + 1].first_piece : pieces_.size();
-  return {draft.to,           {&pieces_[draft.first_piece], end - draft.first_piece},
-          draft.packet_bytes, draft.flow,
-          draft.adapter,      draft.ecn};
 }
 
 [[gnu::flatten]] bool PacketBuilder::offer() {
@@ -193,7 +149,7 @@ Burst PacketBuilder::burst_at(std::size_t index) const {
   while (!waiting_.empty() && accepted_ - finished_ < limits_.send_depth) {
     offered_.clear();
     const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - (accepted_ - finished_));
-    for (std::size_t i = 0; i < count; ++i) offered_.push_back(burst_at(i));
+    for (std::size_t i = 0; i < count; ++i) offered_.push_back(waiting_[i].burst());
     const std::size_t taken = lanes_ != nullptr ? lanes_->send(offered_) : provider_.send(offered_);
     retire(taken);
     if (taken < count) break;
@@ -205,23 +161,15 @@ void PacketBuilder::retire(std::size_t bursts) {
   SENNIT_ASSERT(bursts <= waiting_.size());
   const std::size_t held = provider_.unfinished_sends();
   for (const Draft& draft : std::span(waiting_).first(bursts)) {
-    if (held != 0) unfinished_.push_back(draft.staging_start);
-    waiting_bytes_ -= draft.bytes;
+    if (held != 0) unfinished_.push_back(start_of(draft));
+    waiting_bytes_ -= draft.bytes();
     statistics_.packets_sent += draft.packets;
-    statistics_.bytes_sent += draft.bytes;
+    statistics_.bytes_sent += draft.bytes();
   }
   accepted_ += bursts;
   note_finished(held);
-  if (bursts == waiting_.size()) {
-    SENNIT_ASSERT(waiting_bytes_ == 0);
-    waiting_.clear();
-    pieces_.clear();
-    return;
-  }
-  const std::size_t pieces = waiting_[bursts].first_piece;
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
-  pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(pieces));
-  for (Draft& draft : waiting_) draft.first_piece -= pieces;
+  SENNIT_ASSERT(!waiting_.empty() || waiting_bytes_ == 0);
 }
 
 void PacketBuilder::note_finished(std::size_t held) {

@@ -1,8 +1,8 @@
 // Builds packets and hands them to the provider, within whatever limits it declares.
 //
 // Packets for one destination join a burst while they can, which is what UDP segmentation offload takes, and bursts go
-// out together. Packets are built in a ring of staging memory, which is registered if the provider needs that. Bytes in
-// a registered region of the application's need not be copied, but may be named in the burst's gather list.
+// out together. Packets are built in a ring of staging memory, which is registered if the provider needs that. So no
+// device ever reads the application's memory.
 //
 // Invariant: every packet of a burst but the last is full, and no staged byte is overwritten before its burst finishes.
 // So a packet can be encrypted in place: no device sees its plaintext, or that of a later one.
@@ -49,15 +49,10 @@ class PacketBuilder {
   /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
   void add(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
-  /// Adds registered bytes without a copy, as the packet's last. Returns false if they must be copied after all.
-  bool lend(ConstBytes bytes, MemoryKey key);
-  /// What the packet has in staging memory so far, after any envelope.
+  /// What the packet has so far, after any envelope.
   Bytes staged() const { return {packet_, &staging_[head_]}; }
+  /// Ends the packet, and binds it to its envelope if it is going to a relay.
   void end_packet();
-  /// Adds bytes behind the packet that has just ended, which must have left room for them.
-  void append(ConstBytes bytes);
-  /// Binds the packet that has just ended, with what was appended, to its envelope if it is going to a relay.
-  void bind_to_envelope();
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
   /// Adds a finished packet to a burst of packets of `packet_bytes`, or returns false if there is no room.
@@ -66,20 +61,19 @@ class PacketBuilder {
   /// Makes the next packet start a burst of its own, and returns the ticket for `take_back`.
   Ticket begin_apart() {
     if (!waiting_.empty()) waiting_.back().most_packets = waiting_.back().packets;
-    return ticket();
+    return accepted_ + waiting_.size();
   }
   /// Calls `visit(burst)` for each waiting burst that was built since the ticket, and forgets them. It does nothing if
-  /// they have over `most_bytes`, or a packet has been refused. No ticket may have been taken in between.
+  /// they have over `most_bytes`, or a packet has been refused.
   template <class Visit>
   void take_back(Ticket since, std::size_t most_bytes, Visit visit) {
     const std::size_t first = since - std::min(since, accepted_);
     std::size_t bytes = 0;
-    for (std::size_t i = first; i < waiting_.size(); ++i) bytes += waiting_[i].bytes;
+    for (std::size_t i = first; i < waiting_.size(); ++i) bytes += waiting_[i].bytes();
     if (bytes == 0 || bytes > most_bytes || full()) return;
-    for (std::size_t i = first; i < waiting_.size(); ++i) visit(burst_at(i));
-    head_ = waiting_[first].staging_start;
+    for (std::size_t i = first; i < waiting_.size(); ++i) visit(waiting_[i].burst());
+    head_ = start_of(waiting_[first]);
     waiting_bytes_ -= bytes;
-    pieces_.resize(waiting_[first].first_piece);
     waiting_.resize(first);
   }
 
@@ -92,24 +86,18 @@ class PacketBuilder {
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
-  Ticket ticket() const { return accepted_ + waiting_.size(); }
-  /// Whether the device has finished all bursts that were built before the ticket was taken, as of the last `flush`.
-  bool finished(Ticket ticket) const { return finished_ >= ticket; }
-
  private:
   struct Draft {
-    Address to;
-    std::uint8_t adapter, flow;
-    bool ecn;
-    std::size_t first_piece;
-    std::size_t packet_bytes;
+    Burst route;  ///< It has no pieces yet.
+    BurstPiece staged;
     std::size_t most_packets;  ///< For how many packets the staging ring had room when the burst began.
     std::size_t packets = 0;
-    std::size_t bytes = 0;
-    std::size_t staging_start;
+
+    std::size_t bytes() const { return staged.bytes.size(); }
+    Burst burst() const { return {route.to, {&staged, 1}, route.packet_bytes, route.flow, route.adapter, route.ecn}; }
   };
 
-  Burst burst_at(std::size_t index) const;
+  std::size_t start_of(const Draft& draft) const { return draft.staged.bytes.data() - staging_.get(); }
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
@@ -132,7 +120,6 @@ class PacketBuilder {
   std::deque<std::size_t> unfinished_;
 
   std::vector<Draft> waiting_;
-  std::vector<BurstPiece> pieces_;  ///< The gather lists of all waiting bursts, end to end.
   std::vector<Burst> offered_;
   std::size_t waiting_bytes_ = 0;
   Ticket accepted_ = 0;
@@ -143,7 +130,6 @@ class PacketBuilder {
   std::byte* packet_ = nullptr;  ///< The first byte, after any envelope, of the packet that is being built.
   std::size_t envelope_size_ = 0;
   const wire::EnvelopeKey* relay_key_ = nullptr;
-  std::size_t packet_size_ = 0;
 };
 
 }  // namespace sennit::reliable

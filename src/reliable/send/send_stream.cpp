@@ -1,18 +1,9 @@
 #include "reliable/send/send_stream.hpp"
 
-#include <functional>
-
 #include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
-namespace {
-
-bool overlap(ConstBytes a, ConstBytes b) {
-  return std::less{}(a.data(), b.data() + b.size()) && std::less{}(b.data(), a.data() + a.size());
-}
-
-}  // namespace
 
 SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room,
                              Pool<SentRecord>& pool) {
@@ -35,8 +26,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.loan = out.loan;
   record.changing = out.changing;
   record.draws_response = out.draws_response;
-  record.key.reset();
-  record.lent = record.lost = record.on_lanes = false;
+  record.lost = record.on_lanes = false;
   records_.push_back(record);
   ++record_count_;
   if (record.changing) ++copy_count_;
@@ -50,7 +40,6 @@ void SendStream::lose(std::uint64_t loan) {
     auto filler = std::make_unique<Snapshot>();
     filler->memory = std::make_unique<std::byte[]>(record->payload.size());
     record->snapshot = std::move(filler);
-    record->key.reset();
     record->lost = true;
     filler_end_ = std::max(filler_end_, record->end());
   }
@@ -65,12 +54,6 @@ bool SendStream::cut_at_filler(wire::Range& range) const {
     return is_filler;
   }
   return false;
-}
-
-void SendStream::detach(ConstBytes memory) {
-  for (SentRecord* record = records_.front(); record; record = record->hook.next) {
-    if (overlap(record->payload, memory)) record->key.reset();
-  }
 }
 
 }  // namespace sennit::reliable

@@ -8,14 +8,12 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "base/assert.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/pool.hpp"
 #include "lanes/crew.hpp"
 #include "reliable/send/snapshots.hpp"
-#include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
 
@@ -29,10 +27,6 @@ struct SentRecord {
   std::uint64_t loan = 0;
   /// What is read in place of the payload, if that is `changing` or `lost`.
   Snapshots::Pointer snapshot;
-  /// The provider's key for the payload's memory, while the device may read the payload without a copy.
-  std::optional<MemoryKey> key;
-  /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
-  bool lent = false;
   bool on_lanes = false;  ///< Whether some of it was given to lanes, which may still be reading it.
   bool draws_response = false;
   /// As in `OutRecord`. Whoever has pulled such a record must give it a snapshot.
@@ -64,10 +58,6 @@ class SendStream {
   /// Asks the client for a record and appends it. Null if it has none.
   SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
 
-  struct Piece {
-    ConstBytes bytes;
-    std::optional<MemoryKey> key;  ///< As in `SentRecord`.
-  };
   SentRecord& record_at(wire::Offset offset) {
     SENNIT_ASSERT(records_.front()->begin <= offset && offset < end_);
     if (cursor_ == nullptr) cursor_ = records_.front();
@@ -76,10 +66,10 @@ class SendStream {
     return *cursor_;
   }
   /// The bytes from this offset to the end of the head or payload that it lies in.
-  Piece piece_at(wire::Offset offset) {
+  ConstBytes piece_at(wire::Offset offset) {
     const std::size_t skip = offset - record_at(offset).begin;
-    if (skip < cursor_->head_size) return {ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip), {}};
-    return {cursor_->payload_from(skip - cursor_->head_size), cursor_->key};
+    if (skip < cursor_->head_size) return ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip);
+    return cursor_->payload_from(skip - cursor_->head_size);
   }
 
   /// Drops the records that end by this offset, calling `retire(record)` for each first, which takes its snapshot.
@@ -97,8 +87,6 @@ class SendStream {
     }
   }
 
-  /// Call when the application deregisters this memory. Payloads in it lose their keys.
-  void detach(ConstBytes memory);
   /// Call when the memory of the payloads with this loan has gone. Filler takes their place.
   void lose(std::uint64_t loan);
   /// Whether filler may lie at this offset or beyond.

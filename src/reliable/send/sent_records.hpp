@@ -1,17 +1,14 @@
 #pragma once
 
-#include "reliable/send/device_buffers.hpp"
 #include "reliable/send/lane_output.hpp"
 
 namespace sennit::reliable {
 
 /// The records that an endpoint has in flight, to all peers together. It lends them to the sessions' streams within
-/// its caps, and gives each payload back to the client once neither a stream nor the device needs it.
+/// its caps, and gives each payload back to the client once no stream or lane needs it.
 class SentRecords {
  public:
-  SentRecords(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client,
-              LaneOutput& lanes)
-      : lanes_(lanes), device_buffers_(provider, packet_builder, client) {}
+  SentRecords(TransportClient& client, LaneOutput& lanes) : client_(client), lanes_(lanes) {}
   ~SentRecords() { lanes_.withdraw_all(); }
 
   /// Whether the stream may take another record. Past the endpoint's cap, each stream still gets a few.
@@ -26,26 +23,19 @@ class SentRecords {
     if (record != nullptr && record->changing) copied_bytes_ += record->payload.size();
     return record;
   }
-  /// Lets the device read the record's payload in place, if that lies in registered memory and does not change.
-  void lend_to_device(SentRecord& record) const {
-    if (record.changing) return;
-    record.key = device_buffers_.key_for(record.payload);
-    record.lent = record.key.has_value();
-  }
 
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {
       if (record.on_lanes) lanes_.withdraw(record);
       if (record.changing) copied_bytes_ -= record.payload.size();
-      device_buffers_.retire(record);
+      if (record.loan != 0) client_.released(record.loan);
       if (record.snapshot) snapshots_.give_back(std::move(record.snapshot));
     });
   }
 
   LaneOutput& lanes() { return lanes_; }
   Snapshots& snapshots() { return snapshots_; }
-  DeviceBuffers& device_buffers() { return device_buffers_; }
 
  private:
   static constexpr std::size_t kMostRecordsOfStream = 2048;
@@ -64,9 +54,9 @@ class SentRecords {
     return copied_bytes_ < kMostCopiedBytes ? kFewCopiedBytes : kLeastCopiedBytes;
   }
 
+  TransportClient& client_;
   LaneOutput& lanes_;
   Snapshots snapshots_;
-  DeviceBuffers device_buffers_;
   Pool<SentRecord> pool_;
   std::size_t copied_bytes_ = 0;  ///< Those of all payloads in flight that are `changing`.
 };

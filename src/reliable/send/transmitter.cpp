@@ -46,7 +46,7 @@ class Transmitter::Turn {
   std::optional<LaneBurst> lane_burst(const paths::Departure& departure, std::size_t bytes);
   /// Whether each packet from this offset on needs care of its own.
   bool needs_care(wire::Offset offset) const {
-    return !hello_.empty() || !departure_.envelope.empty() || lends() || out_.stream.has_filler_from(offset);
+    return !hello_.empty() || !departure_.envelope.empty() || out_.stream.has_filler_from(offset);
   }
   std::size_t burst_payload() const {
     return packets_in_burst(tx_.packet_builder_.limits(), active_.mtu.packet_bytes()) * payload_;
@@ -62,10 +62,6 @@ class Transmitter::Turn {
   bool send_full_packets(wire::Range range, Carries carries);
   /// Notes the range as sent in so many packets, and returns the header of the first.
   wire::Header note_sent(wire::Range range, Carries carries, std::size_t packets);
-  /// Whether the device reads registered payloads in place.
-  bool lends() const { return tx_.packet_builder_.limits().needs_registration && tx_.protection_.may_lend(); }
-  /// Ends the packet that is being built with the range, if the device can read that in place. Returns whether it can.
-  bool lend(wire::Range range, const wire::Header& header);
   /// Whether the next ACK frame is a padded probe or answer.
   bool pads() const { return active_.padding.pads(); }
   /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
@@ -278,7 +274,6 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
       }
       finish_copy();
     }
-    if (lends()) tx_.records_.lend_to_device(*record);
   }
   backlog_ = client.backlog(active_.peer).bytes;
 }
@@ -375,24 +370,12 @@ bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool wit
   header.is_filler = is_filler;
   packet_builder.extend(wire::Header::kBytes);
   if (with_ack) add_ack(range, carries);
-  if (!lend(range, header)) {
-    const std::size_t frame_bytes = packet_builder.staged().size() - wire::Header::kBytes;
-    packet_builder.extend(range.size() + active_.protection.out.trailer_bytes());
-    const Bytes packet = packet_builder.staged();
-    tx_.protection_.seal(packet, packet.size(), header, frame_bytes, out_.stream, active_.protection);
-  }
+  const std::size_t frame_bytes = packet_builder.staged().size() - wire::Header::kBytes;
+  packet_builder.extend(range.size() + active_.protection.out.trailer_bytes());
+  const Bytes packet = packet_builder.staged();
+  tx_.protection_.seal(packet, packet.size(), header, frame_bytes, out_.stream, active_.protection);
+  if (!hello_.empty()) packet_builder.add(hello_);
   packet_builder.end_packet();
-  if (!hello_.empty()) packet_builder.append(hello_);
-  packet_builder.bind_to_envelope();
-  return true;
-}
-
-bool Transmitter::Turn::lend(wire::Range range, const wire::Header& header) {
-  if (range.size() == 0 || !lends()) return false;
-  const auto [piece, key] = out_.stream.piece_at(range.begin);
-  if (!key || piece.size() < range.size() || !tx_.packet_builder_.lend(piece.first(range.size()), *key)) return false;
-  wire::write_header(tx_.packet_builder_.staged().data(), header);
-  wire::add_checksum(tx_.packet_builder_.staged(), piece.first(range.size()));
   return true;
 }
 

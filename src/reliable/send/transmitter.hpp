@@ -8,6 +8,7 @@
 #pragma once
 
 #include "reliable/lifecycle/proof_of_life.hpp"
+#include "reliable/send/packet_builder.hpp"
 #include "reliable/send/sent_records.hpp"
 #include "reliable/tracer.hpp"
 

@@ -38,8 +38,7 @@ bool TxScheduler::expects_messages(Time now) const {
 }
 
 bool TxScheduler::idle() const {
-  return ready_list_.empty() && grants_.idle() && packet_builder_.idle() && retry_at_ == kNever &&
-         !device_buffers_.waiting() && lanes_.idle();
+  return ready_list_.empty() && grants_.idle() && packet_builder_.idle() && retry_at_ == kNever && lanes_.idle();
 }
 
 bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
@@ -66,9 +65,8 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   lanes_.end_slice();
   if (!lanes_.idle() && !lanes_.help(now)) jammed_ = true;
 
-  device_buffers_.settle();
   retry_at_ = kNever;
-  if (jammed_ || device_buffers_.waiting()) [[unlikely]] {
+  if (jammed_) [[unlikely]] {
     // Many processes may be waiting for one device, so the longer it takes nothing, the more seldom it is asked.
     if (statistics_.packets_sent != packets_sent) moved_at_ = now;
     retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);

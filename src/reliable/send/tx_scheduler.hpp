@@ -12,8 +12,8 @@ class TxScheduler {
  public:
   TxScheduler(TransportClient& client, ReadyList& ready_list, ActiveSessions& active_sessions, Transmitter& transmitter,
               ShortPath& short_path, Bundler& bundler, FanIn& fan_in, GrantScheduler& grants,
-              PacketBuilder& packet_builder, SentRecords& records, const NetworkEstimates& network,
-              Statistics& statistics, Tracer tracer)
+              PacketBuilder& packet_builder, LaneOutput& lanes, const NetworkEstimates& network, Statistics& statistics,
+              Tracer tracer)
       : client_(client),
         ready_list_(ready_list),
         active_sessions_(active_sessions),
@@ -23,8 +23,7 @@ class TxScheduler {
         fan_in_(fan_in),
         grants_(grants),
         packet_builder_(packet_builder),
-        device_buffers_(records.device_buffers()),
-        lanes_(records.lanes()),
+        lanes_(lanes),
         network_(network),
         statistics_(statistics),
         tracer_(tracer) {}
@@ -68,7 +67,6 @@ class TxScheduler {
   FanIn& fan_in_;
   GrantScheduler& grants_;
   PacketBuilder& packet_builder_;
-  DeviceBuffers& device_buffers_;
   LaneOutput& lanes_;
   const NetworkEstimates& network_;
   Statistics& statistics_;
@@ -78,7 +76,7 @@ class TxScheduler {
   Coalescing coalescing_;
   /// When the provider last took a packet, or was not refusing any. The longer ago, the more seldom it is tried again.
   Time moved_at_{};
-  /// When to try the provider again, while it has no room or still holds a payload that is due back. Else `kNever`.
+  /// When to try the provider again, while it has no room. Else `kNever`.
   Time retry_at_ = kNever;
   bool holding_acks_ = false;  ///< Whether the present `run` may hold ACKs back, to piggyback them on later data.
   bool jammed_ = false;

@@ -14,6 +14,7 @@
 #include "reliable/session/padded_exchange.hpp"
 #include "reliable/session/sessions.hpp"
 #include "reliable/session/stream_progress.hpp"
+#include "sennit/datagram_provider.hpp"
 
 namespace sennit::reliable {
 

@@ -22,11 +22,9 @@ class Application final : public TransportClient, messaging::Sink {
 
   void post(Input& input) { operations_.post(input, messenger_, kPeer, messaging::kAnySource); }
   void forge(Input& input);
-  /// Closes the writable region, calls `fence` with its memory, frees that, and opens another under the same key.
-  template <class Fence>
-  void replace_region(Fence fence) {
+  /// Closes the writable region, frees its memory, and opens another under the same key.
+  void replace_region() {
     regions_.close(RegionKey{0});
-    fence(ConstBytes(memory_[0]));
     open_region(0, Rights::read_write);
   }
 

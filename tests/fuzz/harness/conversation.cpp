@@ -70,7 +70,7 @@ void Conversation::act(unsigned deed, unsigned side, Input& input) {
   } else if (deed == 5) {
     wait(input.get() * 20us);
   } else if (deed == 6) {
-    party.application.replace_region([&](ConstBytes memory) { party.transport->memory_deregistered(memory); });
+    party.application.replace_region();
   } else if (!party.sent.empty()) {
     const auto packet = party.sent.begin() + input.get() % std::ssize(party.sent);
     if (input.flag()) parties_[1 - side]->slot.deliver(address_of(side), *packet);

@@ -97,8 +97,7 @@ void Actor::perhaps_register(Op& op) {
   if (op.buffer.size() == 0 || world_.random.chance(0.5)) return;
   const RegionKey key{op.id};
   process_.open_region(key, op.buffer.bytes(), {.rights = Rights::none});
-  at(world_.now() + any_magnitude(world_.random, 30s),
-     [this, key, &op] { process_.close_region(key, op.buffer.bytes()); });
+  at(world_.now() + any_magnitude(world_.random, 30s), [this, key] { process_.close_region(key); });
 }
 
 Status Actor::submit_outgoing(Op& op, RemoteAddress remote) {

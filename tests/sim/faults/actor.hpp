@@ -43,7 +43,7 @@ class Actor final : public Program {
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   void operations_moved(PeerIndex peer) override;
 
-  /// A device sends from registered memory without a copy.
+  /// A buffer may lie in a region, which may close at any time.
   void perhaps_register(Op& op);
   Status submit_outgoing(Op& op, RemoteAddress remote);
   Status submit_backwards(Op& op, RemoteAddress remote, SendOptions options);

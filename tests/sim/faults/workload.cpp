@@ -118,7 +118,7 @@ void Workload::disturb_region(Access& access, Actor& target, RegionKey key) {
   target.at(shortly(), [this, &access, &target, key] {
     world_.trace.say("{} closes region {}", target.incarnation().name(), access.id);
     access.closed = true;
-    target.process().close_region(key, access.memory.bytes());
+    target.process().close_region(key);
     access.retire(kOnce);
   });
 }

@@ -100,12 +100,6 @@ void Process::posted() {
 
 void Process::open_region(RegionKey key, Bytes memory, const RegionOptions& options) {
   regions_.open(key, memory, options).check();
-  transport_->memory_registered(memory);
-}
-
-void Process::close_region(RegionKey key, Bytes memory) {
-  regions_.close(key);
-  transport_->memory_deregistered(memory);
 }
 
 void Process::wake(Time when) {

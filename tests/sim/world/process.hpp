@@ -63,7 +63,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Duration silence_of(PeerIndex peer) { return transport_->silence_of(peer, clock_.read(world_.now())); }
   Duration press_machine_of(PeerIndex peer) { return transport_->press_machine_of(peer, clock_.read(world_.now())); }
   void open_region(RegionKey key, Bytes memory, const RegionOptions& options = {});
-  void close_region(RegionKey key, Bytes memory);
+  void close_region(RegionKey key) { regions_.close(key); }
 
   /// Gives the program a turn by then.
   void wake(Time when);
