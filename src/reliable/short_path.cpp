@@ -10,20 +10,20 @@ namespace sennit::reliable {
   if (active == nullptr || !predicted(*active, now)) return false;
   opened = active->protection.in.open(sealed, sealed.size());
   const ConstBytes packet = sealed.first(sealed.size() - active->protection.in.trailer_bytes());
-  if (!opened.is_intact(0) || !wire::is_whole_turn(packet) || !protection_.is_latest(sealed, active->protection))
+  wire::SessionPacket turn;
+  if (!opened.is_intact(0) || !protection_.is_latest(sealed, active->protection) ||
+      !wire::parse(packet, {active->in.reassembly.in_order(), active->out.sent()}, range_storage_, turn) ||
+      !wire::is_whole_turn(turn) || !active->in.predicts(turn.header) || !active->out.take_if_predicted(turn.ack, now))
     return false;
-  const wire::WholeTurn turn = wire::parse_whole_turn(packet, {active->in.reassembly.in_order(), active->out.sent()});
-  const ConstBytes data = packet.subspan(turn.size_bytes());
-  if (!active->in.predicts(turn) || !active->out.take_if_predicted(turn, now)) return false;
 
   protection_.admit(sealed, 1, active->protection);
   ++statistics_.packets_received;
   ++statistics_.packets_predicted;
   statistics_.bytes_received += sealed.size();
   active->note_packet(now);
-  active->in.take_predicted(turn, data.size(), std::min(arrival.at.value_or(now), now));
-  if (!data.empty()) deliver(*active, data, now);
-  records_.acknowledge(active->out.stream, turn.cumulative_ack);
+  active->in.take_predicted(turn, std::min(arrival.at.value_or(now), now));
+  if (!turn.data.empty()) deliver(*active, turn.data, now);
+  records_.acknowledge(active->out.stream, turn.ack.cumulative_ack);
   active_sessions_.arm_for_streams(*active, now);
   return true;
 }
@@ -64,16 +64,14 @@ bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
   const paths::Departure departure = paths_.depart(*active.address, {.bytes = range.size()}, now);
   if (!packet_builder_.begin_packet(departure, active.mtu.packet_bytes())) return false;
 
-  wire::WholeTurn turn{.offset = range.begin, .timestamp = out.sent_whole_turn(now)};
-  active.in.describe(turn, grants_, now);
-  const std::size_t size = turn.size_bytes() + range.size() + active.protection.out.trailer_bytes();
+  const wire::Header header{
+      .session_id = active.ids.outgoing, .offset = range.begin, .timestamp = out.sent_whole_turn(now), .has_ack = true};
+  wire::AckFrame ack{.crowd = pacer_.crowd(), .packet_bytes = active.session->packet_bytes, .sent = range.end};
+  active.in.describe(ack, grants_, false, now);
+  const std::size_t size = active.protection.out.overhead_bytes() + ack.size_bytes() + range.size();
   const Bytes packet(packet_builder_.extend(size), size);
-  wire::write_whole_turn(&packet[wire::Header::kBytes], turn, range.size(), active.session->packet_bytes,
-                         pacer_.crowd());
-  protection_.seal(
-      packet, size,
-      {.session_id = active.ids.outgoing, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true},
-      turn.size_bytes() - wire::Header::kBytes, out.stream, active.protection);
+  wire::write_ack(&packet[wire::Header::kBytes], ack, range.begin);
+  protection_.seal(packet, size, header, ack.size_bytes(), out.stream, active.protection);
   packet_builder_.end_packet();
 
   active.note_packet(now);

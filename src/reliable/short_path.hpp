@@ -68,6 +68,7 @@ class ShortPath {
   paths::Paths& paths_;
   const GrantScheduler& grants_;
   Statistics& statistics_;
+  std::vector<wire::Range> range_storage_;  ///< For the SACK blocks of a packet that turns out to be no whole turn.
 };
 
 }  // namespace sennit::reliable

@@ -28,16 +28,10 @@ constexpr unsigned kSpread = 0x80;
 // In its second, beside the count of SACK blocks.
 constexpr unsigned kHasInbox = 0x80;
 
-constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 
 InboxName read_inbox(Reader& reader) {
   return std::bit_cast<InboxName>(static_cast<std::uint32_t>(reader.get<InboxName::kBytes>()));
-}
-
-/// The bytes that the name of an inbox takes in the ACK frame that starts here.
-std::size_t inbox_bytes_in(const std::byte* frame) {
-  return (Reader(frame + 1).get<1>() & kHasInbox) != 0 ? InboxName::kBytes : 0;
 }
 
 bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
@@ -55,7 +49,8 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   if (out.data.size() < AckFrame::kFixedBytes) return false;
   Reader reader(out.data.data());
   const std::uint64_t flags = reader.get<1>();
-  const std::size_t range_count = reader.get<1>() & ~kHasInbox, inbox_bytes = inbox_bytes_in(out.data.data());
+  const std::size_t counts = reader.get<1>(), range_count = counts & ~kHasInbox;
+  const std::size_t inbox_bytes = (counts & kHasInbox) != 0 ? InboxName::kBytes : 0;
   if (AckRequest(flags & kAckRequestMask) > AckRequest::reset) return false;
   if (out.data.size() < AckFrame::kFixedBytes + inbox_bytes + range_count * AckFrame::kBytesPerSackBlock) return false;
 
@@ -95,6 +90,11 @@ unsigned flags_of(const Header& header) {
          (header.has_hello ? kHasHello : 0) | (header.is_filler ? kFiller : 0);
 }
 
+unsigned flags_of(const AckFrame& ack) {
+  return unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
+         (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) | (ack.spread ? kSpread : 0);
+}
+
 }  // namespace
 
 std::uint8_t Crowd::root_of(std::size_t count) {
@@ -111,10 +111,7 @@ void write_header(std::byte* to, const Header& header) {
 
 void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
-  writer
-      .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
-              (ack.spread ? kSpread : 0))
+  writer.put<1>(flags_of(ack))
       .put<1>(ack.sack_blocks.size() | (ack.inbox ? kHasInbox : 0))
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
@@ -130,45 +127,14 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
 }
 
 bool may_be_whole_turn(ConstBytes packet) {
-  return packet.size() >= WholeTurn::kBytes &&
+  return packet.size() >= Header::kBytes + AckFrame::kFixedBytes &&
          Reader(&packet[kPrefixBytes - 1]).get<1>() == (unsigned(Kind::session) | kHasAck);
 }
 
-bool is_whole_turn(ConstBytes packet) {
-  if (packet.size() < WholeTurn::kBytes) return false;
-  Reader frame(&packet[Header::kBytes]), writers_stream(&packet[WholeTurn::kBytes - kBytesFromSentOn]);
-  const std::size_t inbox_bytes = inbox_bytes_in(&packet[Header::kBytes]);
-  return (frame.get<2>() & ~(kHasInbox << 8)) == kHasEcho &&
-         writers_stream.get<3>() + WholeTurn::kBytes + inbox_bytes == packet.size() && writers_stream.get<4>() == 0 &&
-         (inbox_bytes == 0 || load<std::uint32_t>(&packet[WholeTurn::kBytes]) != 0);
-}
-
-WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
-  Reader reader(&packet[kPrefixBytes]);
-  WholeTurn turn;
-  turn.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
-  turn.timestamp = read_timestamp(reader);
-  reader.get<2>();
-  turn.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
-  turn.limit = turn.cumulative_ack + reader.get<3>();
-  turn.echo = read_timestamp(reader);
-  if (inbox_bytes_in(&packet[Header::kBytes]) != 0) turn.inbox = load<InboxName>(&packet[WholeTurn::kBytes]);
-  return turn;
-}
-
-[[gnu::flatten]] void write_whole_turn(std::byte* to, const WholeTurn& turn, std::size_t data_bytes,
-                                       std::uint16_t packet_bytes, Crowd crowd) {
-  AckFrame ack;
-  ack.crowd = crowd;
-  ack.inbox = turn.inbox;
-  ack.cumulative_ack = turn.cumulative_ack;
-  ack.limit = turn.limit;
-  ack.echo = turn.echo;
-  ack.ack_delay = turn.ack_delay;
-  ack.reordering = turn.reordering;
-  ack.packet_bytes = packet_bytes;
-  ack.sent = turn.offset + data_bytes;
-  write_ack(to, ack, turn.offset);
+bool is_whole_turn(const SessionPacket& packet) {
+  const AckFrame& ack = packet.ack;
+  return flags_of(ack) == kHasEcho && ack.sack_blocks.empty() && ack.backlog == 0 &&
+         ack.sent == packet.header.offset + packet.data.size();
 }
 
 ConstBytes detach_hello(Bytes& packet) {

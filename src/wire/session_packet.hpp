@@ -145,32 +145,11 @@ Header read_header(ConstBytes packet, Offset incoming);
 /// Decodes a session packet into `out`, with its SACK blocks in `storage`. Returns false if it is malformed.
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
-/// The commonest packet, which has a fixed layout: all that its sender had to send, for the first time, under an ACK
-/// frame that has an echo, reports no gap and asks for nothing. These functions are quicker forms of those above.
-struct WholeTurn {
-  static constexpr std::size_t kBytes = Header::kBytes + AckFrame::kFixedBytes;
-
-  Offset offset = 0;
-  Timestamp timestamp = 0;
-  Offset cumulative_ack = 0;
-  Offset limit = 0;
-  Timestamp echo = 0;
-  /// As in `AckFrame`. They are written to a packet, but the short path does not read them.
-  Duration ack_delay{}, reordering{};
-  InboxName inbox{};
-
-  /// The bytes before the data.
-  std::size_t size_bytes() const { return kBytes + inbox.size_bytes(); }
-};
-
-/// Whether the header, which is never encrypted, is that of a whole turn.
+/// Whether the header, which is never encrypted, is that of a *whole turn*. That is the commonest packet: all that its
+/// sender had to send, for the first time, under an ACK frame that has an echo, reports no gap and asks for nothing.
 bool may_be_whole_turn(ConstBytes packet);
-/// For a packet that may be one, once it is opened and has lost its trailer.
-bool is_whole_turn(ConstBytes packet);
-WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected);
-/// Writes its ACK frame.
-void write_whole_turn(std::byte* to, const WholeTurn& turn, std::size_t data_bytes, std::uint16_t packet_bytes,
-                      Crowd crowd);
+/// For a packet that may be one.
+bool is_whole_turn(const SessionPacket& packet);
 
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
 ConstBytes detach_hello(Bytes& packet);

@@ -123,30 +123,19 @@ void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool br
   acks.sent();
 }
 
-bool ReceiveState::predicts(const wire::WholeTurn& turn) const {
-  return caught_up() && turn.offset == reassembly.in_order() && turn.timestamp > *timestamp_;
+bool ReceiveState::predicts(const wire::Header& header) const {
+  return caught_up() && header.offset == reassembly.in_order() && header.timestamp > *timestamp_;
 }
 
-void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived) {
-  *timestamp_ = ack_timestamp_ = turn.timestamp;
+void ReceiveState::take_predicted(const wire::SessionPacket& turn, Time arrived) {
+  *timestamp_ = ack_timestamp_ = turn.header.timestamp;
   timestamp_arrived_ = arrived;
   spread = false;
-  peer_inbox = turn.inbox;
-  reassembly.pass(data_bytes);
+  peer_inbox = turn.ack.inbox;
+  reassembly.pass(turn.data.size());
   credit.arrived = credit.demand = reassembly.in_order();
   credit.ceiling = credit.arrived + kMaxWindow;
   credit.limit = std::max(credit.limit, credit.arrived);
-}
-
-void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now) {
-  SENNIT_ASSERT(timestamp_ && reassembly.ranges().empty());
-  turn.cumulative_ack = reassembly.in_order();
-  turn.limit = grants.announce(credit);
-  turn.echo = *timestamp_;
-  turn.ack_delay = std::max(now - timestamp_arrived_, Duration::zero());
-  turn.reordering = reordering_;
-  turn.inbox = own_inbox;
-  acks.sent();
 }
 
 void ReceiveState::expect(bool afresh, Duration pto, Time now) {

@@ -94,10 +94,9 @@ class ReceiveState {
   /// Whether all that the peer is known to have sent, or to want to send, has arrived.
   bool caught_up() const { return credit.active && credit.demand == reassembly.in_order() && stuck_since_ == kNever; }
   /// Whether the short path may take this packet: the stream is `caught_up`, and the packet is the next and the newest.
-  bool predicts(const wire::WholeTurn& turn) const;
+  bool predicts(const wire::Header& header) const;
   /// Advances the stream over a packet that `predicts` has accepted. The caller delivers the bytes.
-  void take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived);
-  void describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now);
+  void take_predicted(const wire::SessionPacket& turn, Time arrived);
 
   /// Runs the grant's timer while granted bytes are outstanding, and stops it otherwise. `afresh` restarts it.
   void expect(bool afresh, Duration pto, Time now);

@@ -223,15 +223,16 @@ wire::Timestamp SendState::sent_whole_turn(Time now) {
   return timestamp_;
 }
 
-bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now) {
-  if (!calm() || turn.cumulative_ack < stream.acknowledged() || turn.cumulative_ack > sent_ || turn.echo < echoed_ ||
-      turn.echo > timestamp_ || !loss_detector.acknowledge_in_order(turn.cumulative_ack, turn.echo)) {
+bool SendState::take_if_predicted(const wire::AckFrame& ack, Time now) {
+  const wire::Timestamp echo = ack.echo.value_or(0);
+  if (!calm() || ack.cumulative_ack < stream.acknowledged() || ack.cumulative_ack > sent_ || echo < echoed_ ||
+      echo > timestamp_ || !loss_detector.acknowledge_in_order(ack.cumulative_ack, echo)) {
     return false;
   }
-  limit_ = turn.limit;
-  echoed_ = turn.echo;
-  if (turn.cumulative_ack >= prompt_end_) prompt_timestamp_ = 0;
-  if (turn.cumulative_ack == stream.acknowledged()) return true;
+  limit_ = ack.limit;
+  echoed_ = echo;
+  if (ack.cumulative_ack >= prompt_end_) prompt_timestamp_ = 0;
+  if (ack.cumulative_ack == stream.acknowledged()) return true;
   progressed_at_ = now;
   failed_retransmissions_ = 0;
   probe_.answered();

@@ -122,7 +122,7 @@ class SendState {
   wire::Timestamp sent_whole_turn(Time now);
   /// Takes in an ACK on the short path, without measuring anything. Does nothing and returns false if it may show a
   /// loss.
-  bool take_if_predicted(const wire::WholeTurn& turn, Time now);
+  bool take_if_predicted(const wire::AckFrame& ack, Time now);
 
   /// Runs loss detection and the probe timeout. Returns whether the latter expired, so that a probe must be sent.
   bool run_timers(Time now, std::size_t packet_payload);
