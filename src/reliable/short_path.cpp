@@ -45,7 +45,7 @@ bool ShortPath::pull_all(ActiveSession& active, std::size_t room) {
     const std::size_t payload_room = end - stream.end() - (kLeastUsefulGrant - 1);
     SentRecord* record = records_.pull(stream, client_, active.peer, payload_room);
     if (record == nullptr) break;
-    if (record->changing) record->snapshot = records_.snapshots().take(record->payload);
+    if (record->changing) std::memcpy(record->snapshot.get(), record->payload.data(), record->payload.size());
     if (!active.session->usable()) break;
     if (client_.backlog(active.peer).bytes == 0) return true;
   }

@@ -37,9 +37,7 @@ void SendStream::lose(std::uint64_t loan) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
     if (record->loan != loan) continue;
     SENNIT_ASSERT(!record->changing);
-    auto filler = std::make_unique<Snapshot>();
-    filler->memory = std::make_unique<std::byte[]>(record->payload.size());
-    record->snapshot = std::move(filler);
+    record->snapshot = std::make_unique<std::byte[]>(record->payload.size());
     record->lost = true;
     filler_end_ = std::max(filler_end_, record->end());
   }

@@ -26,10 +26,10 @@ struct SentRecord {
   ConstBytes payload;
   std::uint64_t loan = 0;
   /// What is read in place of the payload, if that is `changing` or `lost`.
-  Snapshots::Pointer snapshot;
+  Snapshot snapshot;
   bool on_lanes = false;  ///< Whether some of it was given to lanes, which may still be reading it.
   bool draws_response = false;
-  /// As in `OutRecord`. Whoever has pulled such a record must give it a snapshot.
+  /// As in `OutRecord`. Whoever has pulled such a record must fill its snapshot.
   bool changing = false;
   bool lost = false;  ///< Whether the payload's memory has gone, so that filler is sent.
   /// The bytes in use in `head`. It is not a single byte, because g++ would then copy heads with a slow loop.
@@ -40,7 +40,7 @@ struct SentRecord {
   /// The payload's bytes from the `skip`th on.
   ConstBytes payload_from(std::size_t skip) const {
     SENNIT_ASSERT(snapshot || !changing);
-    return ConstBytes(snapshot ? snapshot->memory.get() : payload.data(), payload.size()).subspan(skip);
+    return ConstBytes(snapshot ? snapshot.get() : payload.data(), payload.size()).subspan(skip);
   }
 };
 

@@ -20,7 +20,9 @@ class SentRecords {
   SentRecord* pull(SendStream& stream, TransportClient& client, PeerIndex peer, std::size_t payload_room) {
     // Whether a payload must be copied is known only once it has been pulled.
     SentRecord* record = stream.pull(client, peer, std::min(payload_room, room_for_copy(stream)), pool_);
-    if (record != nullptr && record->changing) copied_bytes_ += record->payload.size();
+    if (record == nullptr || !record->changing) return record;
+    copied_bytes_ += record->payload.size();
+    record->snapshot = snapshots_.allocate(record->payload.size());
     return record;
   }
 
@@ -30,12 +32,12 @@ class SentRecords {
       if (record.on_lanes) lanes_.withdraw(record);
       if (record.changing) copied_bytes_ -= record.payload.size();
       if (record.loan != 0) client_.released(record.loan);
-      if (record.snapshot) snapshots_.give_back(std::move(record.snapshot));
+      Snapshot snapshot = std::move(record.snapshot);
+      if (snapshot && record.changing) snapshots_.give_back(std::move(snapshot), record.payload.size());
     });
   }
 
   LaneOutput& lanes() { return lanes_; }
-  Snapshots& snapshots() { return snapshots_; }
 
  private:
   static constexpr std::size_t kMostRecordsOfStream = 2048;

@@ -1,7 +1,6 @@
 #include "reliable/send/snapshots.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/cache_line.hpp"
 #include "sennit/datagram_provider.hpp"
@@ -17,48 +16,34 @@ struct SizeClass {
 constexpr std::array<SizeClass, 3> kClasses{
     {{kBlockBytes, 32}, {4 * kBlockBytes, 8}, {Snapshots::kMostBursts * kBlockBytes, 4}}};
 
-Snapshots::Pointer make_snapshot(std::size_t size) {
-  auto snapshot = std::make_unique<Snapshot>();
-  snapshot->memory = std::make_unique_for_overwrite<std::byte[]>(size);
-  return snapshot;
+bool is_used_again(std::size_t size) { return size > kBlockBytes / 2 && size <= kClasses.back().bytes; }
+std::size_t class_of(std::size_t size) {
+  return std::ranges::lower_bound(kClasses, size, {}, &SizeClass::bytes) - kClasses.begin();
 }
-
-Snapshots::Pointer make_block(std::size_t size_class) {
-  Snapshots::Pointer snapshot = make_snapshot(kClasses[size_class].bytes);
-  snapshot->size_class = size_class;
-  return snapshot;
-}
+Snapshot make(std::size_t size) { return std::make_unique_for_overwrite<std::byte[]>(size); }
 
 }  // namespace
 
-Snapshots::Pointer Snapshots::take(ConstBytes payload) {
-  Pointer snapshot = allocate(payload.size());
-  std::memcpy(snapshot->memory.get(), payload.data(), payload.size());
-  return snapshot;
-}
-
-void Snapshots::give_back(Pointer snapshot) {
-  if (snapshot->size_class == Snapshot::kNoClass) return;
-  std::vector<Pointer>& spare = spare_[snapshot->size_class];
-  if (spare.size() < spare.capacity()) spare.push_back(std::move(snapshot));
-}
-
-void Snapshots::stock_up(std::size_t size_class) {
-  std::vector<Pointer>& spare = spare_[size_class];
-  if (spare.capacity() != 0) return;
-  spare.reserve(kClasses[size_class].most_spare);
-  while (spare.size() < spare.capacity()) spare.push_back(make_block(size_class));
-}
-
-Snapshots::Pointer Snapshots::allocate(std::size_t size) {
-  if (size <= kBlockBytes / 2 || size > kClasses.back().bytes) return make_snapshot(size);
-  const std::size_t size_class = std::ranges::lower_bound(kClasses, size, {}, &SizeClass::bytes) - kClasses.begin();
-  std::vector<Pointer>& spare = spare_[size_class];
-  for (std::size_t each = 0; each < (size_class == 0 ? 1 : kClasses.size()); ++each) stock_up(each);
-  if (spare.empty()) return make_block(size_class);
-  Pointer snapshot = std::move(spare.back());
+Snapshot Snapshots::allocate(std::size_t size) {
+  if (!is_used_again(size)) return make(size);
+  const std::size_t size_class = class_of(size);
+  // All spare blocks are taken at the first use, so that the heap does not grow later. Unused pages cost nothing.
+  for (std::size_t each = 0; each < (size_class == 0 ? 1 : kClasses.size()); ++each) {
+    if (spare_[each].capacity() != 0) continue;
+    spare_[each].reserve(kClasses[each].most_spare);
+    while (spare_[each].size() < spare_[each].capacity()) spare_[each].push_back(make(kClasses[each].bytes));
+  }
+  std::vector<Snapshot>& spare = spare_[size_class];
+  if (spare.empty()) return make(kClasses[size_class].bytes);
+  Snapshot snapshot = std::move(spare.back());
   spare.pop_back();
   return snapshot;
+}
+
+void Snapshots::give_back(Snapshot snapshot, std::size_t size) {
+  if (!is_used_again(size)) return;
+  std::vector<Snapshot>& spare = spare_[class_of(size)];
+  if (spare.size() < spare.capacity()) spare.push_back(std::move(snapshot));
 }
 
 }  // namespace sennit::reliable

@@ -187,7 +187,7 @@ bool Transmitter::Turn::send_on_lane() {
   LaneBurst burst = lane_burst(departure, bytes).value();
   if (&record == uncopied_) {
     const std::size_t end = out_.sent() + bytes - record.begin - record.head_size;
-    burst.copy_to = record.snapshot->memory.get() + copied_;
+    burst.copy_to = record.snapshot.get() + copied_;
     burst.uncopied = take_uncopied(std::max(end, copied_));
   }
   timestamp_ = out_.next_timestamp(now_, departure.lane);
@@ -199,7 +199,7 @@ bool Transmitter::Turn::send_on_lane() {
 }
 
 void Transmitter::Turn::copy_until(std::size_t end) {
-  std::byte* const to = uncopied_->snapshot->memory.get() + copied_;
+  std::byte* const to = uncopied_->snapshot.get() + copied_;
   const ConstBytes part = take_uncopied(end);
   std::memcpy(to, part.data(), part.size());
 }
@@ -266,7 +266,6 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
     if (record == nullptr) break;
     end_.draws_response |= record->draws_response;
     if (record->changing) {
-      record->snapshot = tx_.records_.snapshots().allocate(record->payload.size());
       uncopied_ = record;
       if (on_lanes_ && record->payload.size() > 2 * burst_payload()) {
         copy_until(payload_);  // So much may share a packet with the record before.
