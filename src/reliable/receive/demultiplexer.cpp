@@ -29,14 +29,17 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
   if (now - arrived > link_.interval() && read_lag_.at(now) != Duration::zero()) link_client_.note_behind();
   std::optional<PacketInput::Run> input;
   std::uint64_t input_id = 0;
+  const auto end_run = [&] {
+    if (input) input->finish();
+    input.reset();
+  };
   for (Bytes rest = arrival.bytes; !rest.empty();) {
     Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
     rest = rest.subspan(packet.size());
     ++statistics_.packets_received;
     if (wire::is_segment(packet)) [[unlikely]] {
       if (!wire::is_fan_in(packet)) continue;  // The carrier has handed its packets on, ours too.
-      if (input) input->finish();
-      input.reset();
+      end_run();
       take_fan_in(arrival, packet, now);
       continue;
     }
@@ -46,20 +49,14 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
       // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
       if (now - arrived > 2 * link_.interval() && wire::is_path_trial(packet)) continue;
       // The packets before it must not count as having come by the path that it may confirm.
-      if (input && !paths_.repeats_last_envelope(packet)) {
-        input->finish();
-        input.reset();
-      }
+      if (input && !paths_.repeats_last_envelope(packet)) end_run();
       unwrapped_ = paths_.take(packet, arrival.adapter, arrived, now);
       if (!unwrapped_) continue;
       from = &unwrapped_->source;
       packet = unwrapped_->packet;
     }
     const bool in_session = wire::belongs_to_session(packet);
-    if (input && (!in_session || wire::id_of(packet) != input_id)) {
-      input->finish();
-      input.reset();
-    }
+    if (input && (!in_session || wire::id_of(packet) != input_id)) end_run();
     const ConstBytes hello = in_session ? wire::detach_hello(packet) : ConstBytes{};
     if (!input && in_session) {
       input_id = wire::id_of(packet);
@@ -87,7 +84,7 @@ void Demultiplexer::take(const Arrival& arrival, const wire::Opened& opened, Tim
       handshake_.take(*from, packet, arrived_bytes, now);
     }
   }
-  if (input) input->finish();
+  end_run();
 }
 
 std::optional<PeerIndex> Demultiplexer::admit(const Address& from, ConstBytes packet, ConstBytes hello,

@@ -13,11 +13,6 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
     pool.give_back(record);
     return nullptr;
   }
-  append(record, out);
-  return &record;
-}
-
-void SendStream::append(SentRecord& record, const OutRecord& out) {
   SENNIT_ASSERT(out.header_size != 0 && out.header_size <= kMaxRecordHeader && out.payload.size() <= kMaxRecordPayload);
   wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());
   record.head_size = static_cast<std::uint32_t>(wire::kRecordPrefixBytes + out.header_size);
@@ -31,6 +26,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   ++record_count_;
   if (record.changing) ++copy_count_;
   end_ = record.end();
+  return &record;
 }
 
 void SendStream::lose(std::uint64_t loan) {

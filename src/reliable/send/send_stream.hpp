@@ -95,9 +95,6 @@ class SendStream {
   bool cut_at_filler(wire::Range& range) const;
 
  private:
-  /// Adds the record to the end of the stream. Its header must already have been written into `record.head`.
-  void append(SentRecord& record, const OutRecord& out);
-
   IntrusiveList<SentRecord, &SentRecord::hook> records_;
   /// The record of the last piece, where the search for the next begins. Null once that is acknowledged.
   SentRecord* cursor_ = nullptr;
