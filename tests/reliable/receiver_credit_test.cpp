@@ -49,6 +49,25 @@ TEST(ReceiverCredit, WithoutRoomAtTheClientOnlyTheFirstGrantIsForAHeaderAndNothi
   EXPECT_LT(grants.announce(credit), credit.demand + kGrantedPacket);
 }
 
+TEST(ReceiverCredit, ASenderThatFoundNoRoomIsNotPreGrantedUntilALaterMessageHasFoundSome) {
+  CongestionWindow cwnd(kGrantedPacket, kWindow);
+  Intake intake{.room = 0};
+  GrantScheduler grants(cwnd, kGrantedPacket, nullptr, [&](PeerIndex) { return intake; });
+  Credit credit{.ceiling = kFar};
+  const auto is_pre_granted_after_a_backlog = [&] {
+    credit.demand = credit.limit + 4 * kGrantedPacket;
+    grants.update(credit);
+    EXPECT_EQ(grants.grant_next(Time{100s}), &credit);
+    credit.arrived = credit.demand = std::min(credit.demand, credit.limit);
+    grants.update(credit);
+    intake = {};
+    return grants.announce(credit) >= credit.demand + kGrantedPacket;
+  };
+  EXPECT_FALSE(is_pre_granted_after_a_backlog()) << "the header";
+  EXPECT_FALSE(is_pre_granted_after_a_backlog()) << "its payload, which has been asked for";
+  EXPECT_TRUE(is_pre_granted_after_a_backlog());
+}
+
 TEST(ReceiverCredit, AnOverloadPostponesTheWriteOffOnlyIfRoundTripsAreLong) {
   const auto is_granted_after_a_second = [](Duration round_trip) {
     CongestionWindow cwnd(kGrantedPacket, kWindow);

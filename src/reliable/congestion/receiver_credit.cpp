@@ -157,7 +157,12 @@ Credit* GrantScheduler::grant_next(Time now) {
 
     std::uint64_t bytes = size_grant(credit, worth, std::min(worth, free), now);
     if (bytes == 0) return nullptr;
-    if (header_first) bytes = kHeaderGrant;
+    if (header_first) {
+      bytes = kHeaderGrant;
+      credit.found_no_room();
+    } else if (credit.last_grant != Credit::Grant::payload && credit.probation != 0) {
+      --credit.probation;
+    }
     credit.last_grant = header_first ? Credit::Grant::header : Credit::Grant::payload;
     if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
     SENNIT_ASSERT(bytes != 0 && credit.active && !credit.stalled && credit.limit + bytes <= credit.ceiling);
@@ -176,7 +181,7 @@ wire::Offset GrantScheduler::announce(Credit& credit) const {
     SENNIT_ASSERT(senders_ != 0);
     const std::uint64_t window =
         std::min<std::uint64_t>({cwnd_.unattended(), credit.own_window, room_at_client(credit)});
-    const std::uint64_t share = window / senders_ / (queue_.empty() ? 1 : 2);
+    const std::uint64_t share = credit.probation != 0 ? 0 : window / senders_ / (queue_.empty() ? 1 : 2);
     const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
     credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
   }

@@ -56,12 +56,17 @@ struct Credit {
   /// Whether the backlog is a machine's fan-in bundle. Each part of that would cost several packets, so it is granted
   /// whole, and later grants wait for as much longer.
   bool is_bundle = false;
+  /// How many more backlogs must be granted with room to spare before the sender gets credit in advance again.
+  std::uint8_t probation = 0;
   Distance distance = Distance::site;
   /// The window of a sender that has a congestion control of its own. See lossy_sender.hpp.
   std::uint32_t own_window = UINT32_MAX;
 
   /// The bytes that are granted, within the reported backlog and not yet received.
   std::uint64_t expected() const;
+  /// Call when the client has no room for the sender's payload. That is likely to be so for its next one too, which
+  /// comes after this one has been fetched.
+  void found_no_room() { probation = 2; }
   bool wants_more() const { return demand > limit; }
 };
 

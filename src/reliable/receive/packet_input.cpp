@@ -311,6 +311,7 @@ void PacketInput::Run::finish(CongestionSample* bundle) {
   if (sample_.new_bytes != 0 && active_.in.credit.wants_more() && rx_.client_.intake(active_.peer).refused)
       [[unlikely]] {
     active_.in.forget_request();
+    active_.in.credit.found_no_room();
   }
   if (const std::uint64_t asked = rx_.active_sessions_.too_many_wait() ? active_.in.turn_away() : 0) {
     ++rx_.statistics_.requests_turned_away;
