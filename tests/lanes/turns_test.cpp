@@ -34,6 +34,17 @@ struct Recorder final : DatagramProvider {
   bool refuses = false;
 };
 
+LaneOutput::AreWaiting waiting(std::uint64_t bytes) {
+  return [bytes](std::uint64_t least) { return bytes >= least; };
+}
+
+struct SleepingCrew final : lanes::Crew {
+  std::size_t size() override { return 3; }
+  bool has_idle_cores(Time) override { return true; }
+  void call(lanes::Work&, std::size_t, Time) override { is_called = true; }
+  bool is_called = false;
+};
+
 struct AwakeCrew final : lanes::Crew {
   std::size_t size() override { return 3; }
   bool has_idle_cores(Time) override { return true; }
@@ -44,7 +55,7 @@ class Turns : public testing::Test {
  protected:
   /// Hands over `a` and `b` for port 1, and `x` for port 2. Lane 1 then has `a`, and cannot send it.
   Turns() {
-    output_.note_turn(64 << 10, 2, start_);
+    output_.note_turn(64 << 10, 2, waiting(0), start_);
     output_.begin_slice(start_);
     send('a', 1), send('b', 1), send('x', 2);
     output_.end_slice();
@@ -89,10 +100,27 @@ TEST_F(Turns, OneThatIsLateIsNotWaitedForAndTheCallerGoesOnAlone) {
   const Time later = start_ + 3ms;
   while (!output_.idle()) output_.help(later);
   EXPECT_EQ(provider_.sent, "bx");
-  output_.note_turn(64 << 10, 2, later);
+  output_.note_turn(64 << 10, 2, waiting(0), later);
   output_.begin_slice(later);
   send('c', 1);
   EXPECT_EQ(provider_.sent, "bxc");
+}
+
+TEST_F(Turns, ABacklogMustBeLargerToBeSpreadWhileTheyAreHandedOver) {
+  EXPECT_FALSE(output_.suits(lanes::kLeastBytes, start_));
+  EXPECT_TRUE(output_.suits(2 * lanes::kLeastBytes, start_));
+  EXPECT_TRUE(output_.suits(lanes::kLeastBytes, start_ + 10ms));
+}
+
+TEST(Waking, NoWorkerIsWokenForBulkThatWouldBeGoneWhenItCame) {
+  Recorder provider;
+  SleepingCrew crew;
+  Statistics statistics;
+  LaneOutput output(provider, crew, lanes::kLeastBytes, lanes::kLeastPeers, statistics);
+  output.note_turn(64 << 10, 3, waiting(100 << 10), Time{1s});
+  EXPECT_FALSE(crew.is_called);
+  output.note_turn(64 << 10, 3, waiting(400 << 10), Time{1s});
+  EXPECT_TRUE(crew.is_called);
 }
 
 }  // namespace

@@ -11,7 +11,9 @@ namespace {
 // Without workers, lanes gain only their flows. Those must be tried first, which costs as much as 200 KB of data.
 constexpr std::uint64_t kTimesMoreWithoutWorkers = 8;
 constexpr std::size_t kLeastTurnToWakeFor = 8 << 10;
-constexpr Duration kSharingAfterTurn = std::chrono::milliseconds(1);
+// A worker takes some bursts' time to wake, and the caller pays for part of that. See journal/waking-workers.md.
+constexpr std::size_t kBytesToWakeForEachPeer = 2 * ProviderLimits::most_burst_bytes;
+constexpr Duration kSharingAfterTurn = std::chrono::milliseconds(4);  // Unless the worker falls asleep before.
 constexpr Duration kLookPeriod = std::chrono::microseconds(200);
 // Loss recovery has long since repeated a burst that has waited so long for room.
 constexpr Duration kLongestRefusal = std::chrono::milliseconds(20);
@@ -101,9 +103,10 @@ void LaneOutput::finish_copies(Time now) {
 }
 
 // One worker gains as much as three, since the caller then has about as much left to do.
-void LaneOutput::note_turn(std::size_t bytes, std::size_t peers_waiting, Time now) {
+void LaneOutput::note_turn(std::size_t bytes, std::size_t peers_waiting, const AreWaiting& are_waiting, Time now) {
   if (peers_waiting < least_peers_ || bytes < kLeastTurnToWakeFor || now < rests_until_ || !provider_has_lanes_) return;
-  if (!crew_.has_spare_cores(now) || (!ring_ && !open())) return;
+  if (!crew_.has_spare_cores(now)) return;
+  if ((crew_.working() == 0 && !are_waiting(least_peers_ * kBytesToWakeForEachPeer)) || (!ring_ && !open())) return;
   shares_until_ = now + kSharingAfterTurn;
   crew_.call(*this, 1, now);
 }

@@ -15,6 +15,7 @@
 #include <atomic>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -69,8 +70,10 @@ class LaneOutput final : public lanes::Work {
     lanes_.clear();
   }
 
-  /// Whether so large a backlog for one peer should be spread.
-  bool suits(std::uint64_t backlog, Time now) { return backlog >= least_bytes_ && has_use(backlog, now); }
+  /// Whether so large a backlog for one peer should be spread. That gains less while a worker takes turns already.
+  bool suits(std::uint64_t backlog, Time now) {
+    return backlog >= (now < shares_until_ ? 2 : 1) * least_bytes_ && has_use(backlog, now);
+  }
   /// How many bursts a turn should spread. It is 0 while enough are waiting, or earlier turns for the address are.
   std::size_t bursts_wanted(const Address& to, Time now);
   /// Adds a burst that begins in this record. It needs `has_free_job`.
@@ -79,8 +82,10 @@ class LaneOutput final : public lanes::Work {
   void finish_copies(Time now);
   bool has_free_job() const { return busy() < kJobs; }
 
+  /// Says whether at least so many bytes of bulk wait for their turns.
+  using AreWaiting = std::function<bool(std::uint64_t bytes)>;
   /// Call after a turn of so many bytes, while other peers wait for theirs. Wakes a worker if that is worth it.
-  void note_turn(std::size_t bytes, std::size_t peers_waiting, Time now);
+  void note_turn(std::size_t bytes, std::size_t peers_waiting, const AreWaiting& are_waiting, Time now);
   /// Turns are handed over only between these two calls, and `help` must follow.
   void begin_slice(Time now) { shares_ = now < shares_until_ && begin_sharing(now); }
   void end_slice() { shares_ = false; }

@@ -52,6 +52,8 @@ class ReadyList {
     if (active) drop_bulk(*active);
     return active;
   }
+  const ActiveSession* first_bulk() const { return bulk_.front(); }
+  static const ActiveSession* bulk_after(const ActiveSession& active) { return active.bulk_hook_.next; }
   const ActiveSession* first_held() const { return held_.front(); }
   /// Whether the active session would get the next turn for bulk.
   bool is_next(const ActiveSession& active) const { return bulk_.empty() || bulk_.front() == &active; }

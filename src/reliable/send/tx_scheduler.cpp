@@ -91,12 +91,20 @@ void TxScheduler::serve_ready_list(Time now) {
     const bool may_hand_over =
         lanes_.takes_turns() && packet_builder_.flush() && packet_builder_.idle() && lanes_.takes_turns();
     give_turn(active, packets_in_turn(active), now, may_hand_over);
-    lanes_.note_turn(active.out.sent() - sent, ready_list_.large(), now);
+    lanes_.note_turn(
+        active.out.sent() - sent, ready_list_.large(), [this](std::uint64_t bytes) { return has_bulk(bytes); }, now);
     bundler_.sent_bulk(active.out.sent() - sent, now);
     // The turn's ACK frame would otherwise overtake the burst, and the peer would wait for that.
     if (lanes_.has_lone_burst()) lanes_.help(now);
     if (lanes_.has_enough_turns()) break;
   }
+}
+
+bool TxScheduler::has_bulk(std::uint64_t bytes) const {
+  std::uint64_t found = 0;
+  for (const ActiveSession* each = ready_list_.first_bulk(); each && found < bytes; each = ReadyList::bulk_after(*each))
+    found += record_handler_.backlog(each->peer).bytes;
+  return found >= bytes;
 }
 
 Time TxScheduler::next_deadline() const {

@@ -48,6 +48,8 @@ class TxScheduler {
   /// Whether a caller that waits is in an exchange whose ACKs should wait for each other.
   bool expects_messages(Time now) const;
   void serve_ready_list(Time now);
+  /// Whether the sessions that are queued for bulk have at least so many bytes together.
+  bool has_bulk(std::uint64_t bytes) const;
   void serve_quick(ActiveSession& active, Time now);
   void give_quick_turn(ActiveSession& active, const Backlog& backlog, std::size_t most_packets, Time now);
   /// Whether all that the session has is acknowledgements, grants and delivery ACKs, and they are better sent later.
