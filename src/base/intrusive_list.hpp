@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
 
@@ -57,7 +59,9 @@ class IntrusiveList {
 
   T* pop_front() {
     T* item = first_;
-    if (item) remove(*item);
+    if (item == nullptr) return nullptr;
+    const ListHook<T> hook = std::exchange(item->*Hook, {});
+    if ((first_ = hook.next) != nullptr) (first_->*Hook).previous = hook.previous;
     return item;
   }
 

@@ -37,6 +37,11 @@ class Completions {
     if (enqueue || counter) sink_.completed(completion, peer, counter, enqueue);
   }
 
+  /// See `Sink::enqueue_success`. It stands for `note_end` too.
+  Completion* enqueue_success(PeerIndex peer, Operation operation) {
+    return observer_ == nullptr ? sink_.enqueue_success(peer, operation) : nullptr;
+  }
+
   /// The time, in wrapping units of `kAgeUnit`.
   std::uint32_t stamp() const {
     return static_cast<std::uint64_t>(clock_->time_since_epoch().count()) / kAgeUnit.count();

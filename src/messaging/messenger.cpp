@@ -13,11 +13,25 @@ struct Messenger::Parts : Mechanisms {
   Disowning disowning{peer_states, buffers, requests, matcher.receives()};
   Restarts restarts{*this};
 
-  [[gnu::noinline]] void take_any(PeerState& peer_state, ConstBytes header, std::size_t payload_size,
-                                  ConstBytes first) {
-    RecordInput(*this, peer_state).take_any(header, payload_size, first);
-    // What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
-    if (peer_state.keeps_for_peer()) peer_states.watch(peer_state);
+  /// The state of a peer from which something has come. Null if memory has run out, and the session is aborted.
+  PeerState* heard_from(PeerIndex peer) {
+    PeerState* peer_state = peer_states.get(peer);
+    if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources), nullptr;
+    restarts.heed_replacements(peer);
+    if (matcher.deliveries().has_doubts()) [[unlikely]] {
+      matcher.deliveries().heard_from(*peer_state);
+    }
+    return peer_state;
+  }
+
+  [[gnu::noinline, gnu::flatten]] Reception take_pushed(PeerIndex peer, const PushedMessage& message) {
+    PeerState* peer_state = heard_from(peer);
+    return peer_state != nullptr ? RecordInput(*this, *peer_state).take_pushed(message) : Reception::deferred;
+  }
+
+  [[gnu::noinline, gnu::flatten]] void take_delivery(PeerIndex peer, std::uint32_t id) {
+    restarts.heed_replacements(peer);
+    if (PeerState* peer_state = peer_states.find(peer)) RecordInput(*this, *peer_state).take_delivery(id);
   }
 
   /// Call with the result of posting a receive or peek, which may have matched a message whose sender is in doubt.
@@ -89,6 +103,21 @@ void Messenger::apply(const EndpointOptions& options) {
                                                      const ReceiveOptions& options) {
   parts_->peer_states.compact_surplus();
   return parts_->ask_doubted_senders(parts_->matcher.receive(from, tag, buffer, options));
+}
+
+template <PlainSend kForm>
+[[gnu::flatten, gnu::hot]] bool Messenger::send_plain(PeerIndex to, Tag tag, ConstBytes data, const SendOptions& options) {
+  PeerState* peer_state = parts_->peer_states.find_expanded(to);
+  return peer_state != nullptr && parts_->sender.send_plain<kForm>(*peer_state, tag, data, options);
+}
+
+template bool Messenger::send_plain<PlainSend::signaled>(PeerIndex, Tag, ConstBytes, const SendOptions&);
+template bool Messenger::send_plain<PlainSend::quiet_copy>(PeerIndex, Tag, ConstBytes, const SendOptions&);
+template bool Messenger::send_plain<PlainSend::inject>(PeerIndex, Tag, ConstBytes, const SendOptions&);
+
+[[gnu::flatten, gnu::hot]] bool Messenger::receive_plain(PeerIndex from, Tag tag, Bytes buffer, const ReceiveOptions& options) {
+  PeerState* peer_state = parts_->peer_states.find_expanded(from);
+  return peer_state != nullptr && parts_->matcher.receive_plain(*peer_state, tag, buffer, options);
 }
 
 Status Messenger::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {
@@ -268,17 +297,33 @@ void Messenger::released(std::uint64_t loan) {
 
 [[gnu::flatten, gnu::hot]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
                                                           ConstBytes first) {
-  PeerStates& peer_states = parts_->peer_states;
-  PeerState* peer_state = peer_states.get(peer);
-  if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
-  parts_->restarts.heed_replacements(peer);
-  if (parts_->matcher.deliveries().has_doubts()) [[unlikely]] {
-    parts_->matcher.deliveries().heard_from(*peer_state);
-  }
+  PeerState* peer_state = parts_->heard_from(peer);
+  if (peer_state == nullptr) return;
   if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) [[unlikely]] {
-    parts_->take_any(*peer_state, header, payload_size, first);
+    RecordInput(*parts_, *peer_state).take_any(header, payload_size, first);
   }
-  peer_states.tidy(*peer_state);
+  parts_->peer_states.tidy(*peer_state);
+}
+
+// These two leave the peer state lent, even if it is idle. The next message will need it, and only peers in shared
+// memory come here, whose sessions take far more.
+[[gnu::flatten, gnu::hot]] Reception Messenger::message_arrived(PeerIndex peer, const PushedMessage& message) {
+  Parts& parts = *parts_;
+  PeerState* peer_state = parts.peer_states.find_expanded(peer);
+  if (peer_state == nullptr || parts.restarts.has_replacements() || !parts.matcher.place_plain(*peer_state, message))
+      [[unlikely]] {
+    return parts.take_pushed(peer, message);
+  }
+  return parts.matcher.reception_after_placing(*peer_state);
+}
+
+[[gnu::flatten, gnu::hot]] void Messenger::delivered(PeerIndex peer, std::uint32_t id) {
+  Parts& parts = *parts_;
+  PeerState* peer_state = parts.peer_states.find_expanded(peer);
+  if (peer_state == nullptr || parts.restarts.has_replacements() || peer_state->aborted ||
+      !parts.requests.succeed(*peer_state, id)) [[unlikely]] {
+    parts.take_delivery(peer, id);
+  }
 }
 
 Landing Messenger::landing(PeerIndex peer) {

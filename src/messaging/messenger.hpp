@@ -11,6 +11,7 @@
 #include "messaging/rma/region_table.hpp"
 #include "messaging/sink.hpp"
 #include "messaging/transfer/inject_ledger.hpp"
+#include "messaging/transfer/plain_send.hpp"
 #include "sennit/atomic.hpp"
 #include "sennit/endpoint.hpp"
 #include "sennit/settings.hpp"
@@ -52,6 +53,12 @@ class Messenger final : public TransportClient {
   Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
               Posting posting = Posting::normal);
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
+  /// Shortcuts of those two, for a tagged message in one piece and a peer that is busy. Each does exactly what the other
+  /// would, or else does nothing and returns false. Neither throws. Of a receive's options they read only `context`,
+  /// `ignore`, `label` and `outlasts_closing`.
+  template <PlainSend kForm>
+  bool send_plain(PeerIndex to, Tag tag, ConstBytes data, const SendOptions& options);
+  bool receive_plain(PeerIndex from, Tag tag, Bytes buffer, const ReceiveOptions& options);
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
   /// Receives a message that a peek has claimed. If its session has ended since, the receive is accepted and fails with
   /// the reason, as a `discard` does.
@@ -150,6 +157,8 @@ class Messenger final : public TransportClient {
   bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override;
   void released(std::uint64_t loan) override;
   void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override;
+  Reception message_arrived(PeerIndex peer, const PushedMessage& message) override;
+  void delivered(PeerIndex peer, std::uint32_t id) override;
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   void payload_lost(PeerIndex peer) override;

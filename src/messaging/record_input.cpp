@@ -47,7 +47,7 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
   return only_inline;
 }
 
-// The commonest record by far: a whole tagged message, for the receive that has waited longest. This shortcut must do
+// The commonest record by far: a whole tagged message, for a receive that is waiting. This shortcut must do
 // exactly what `take_message` would, or nothing (journal/one-host.md).
 [[gnu::flatten]] inline bool RecordInput::take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first) {
   const auto first_byte = static_cast<std::uint8_t>(header.empty() ? std::byte{} : header[0]);
@@ -61,9 +61,41 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
   const auto tag = load<Tag>(&header[1 + offsetof(MessageFields, tag)]);
   const ConstBytes payload = payload_size != 0 ? first : header.subspan(fields_end);
   const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof(MessageFields)]) : 0;
-  return mechanisms_.matcher.place_expected(
-      peer_state_, {{tag, peer_state_.peer}, payload.size(), data, id, 0, has_data, awaited_of(first_byte)},
-      payload.data());
+  const Envelope envelope{tag, peer_state_.peer};
+  Receive* receive = mechanisms_.matcher.expecting(peer_state_, envelope, payload.size());
+  if (receive == nullptr) return false;
+  mechanisms_.matcher.deliveries().deliver_whole(
+      peer_state_, *receive, {envelope, payload.size(), data, id, 0, has_data, awaited_of(first_byte)}, payload);
+  return true;
+}
+
+Reception RecordInput::take_pushed(const PushedMessage& pushed) {
+  if (peer_state_.aborted) return Reception::deferred;
+  const bool untagged = (pushed.flags & kUntagged) != 0, has_data = (pushed.flags & kHasData) != 0;
+  const Envelope envelope{untagged ? 0 : pushed.tag, peer_state_.peer, untagged};
+  const std::size_t size = pushed.payload.size();
+  TagMatcher& matcher = mechanisms_.matcher;
+  Receive* receive = matcher.expecting(peer_state_, envelope, size);
+  if (receive == nullptr) return take_unplaced(pushed), Reception::deferred;
+  matcher.deliveries().place_whole(peer_state_, *receive,
+                                   {.envelope = envelope, .size = size, .data = pushed.data, .has_data = has_data},
+                                   pushed.payload);
+  return matcher.reception_after_placing(peer_state_);
+}
+
+// From here on it is like a message that has come in a record.
+void RecordInput::take_unplaced(const PushedMessage& pushed) {
+  MessageHeader message = message_header(pushed.flags, {pushed.id, pushed.tag});
+  message.data = pushed.data;
+  message.size = message.eager = static_cast<std::uint32_t>(pushed.payload.size());
+  peer_state_.arrival = {};
+  if (message.candidate || !mechanisms_.matcher.message_arrived(peer_state_, message, pushed.payload)) reject();
+  watch_if_kept();
+  mechanisms_.peer_states.tidy(peer_state_);
+}
+
+void RecordInput::take_delivery(std::uint32_t id) {
+  if (!peer_state_.aborted && !take_answer(id, {})) reject();
 }
 
 // The next commonest: the delivery ACK of one message that left whole. This shortcut must do exactly what
@@ -74,12 +106,7 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
       load<ControlMessageKind>(&header[1]) != ControlMessageKind::done) {
     return false;
   }
-  Request* request = mechanisms_.requests.find(peer_state_, load<Done>(&header[2]).id);
-  if (request == nullptr || request->stage != Stage::announced || request == peer_state_.streaming) [[unlikely]] {
-    return false;
-  }
-  mechanisms_.requests.answer(peer_state_, *request, {});
-  return true;
+  return mechanisms_.requests.succeed(peer_state_, load<Done>(&header[2]).id);
 }
 
 bool RecordInput::take_predicted(ConstBytes header, std::size_t payload_size, ConstBytes first) {
@@ -91,11 +118,19 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
   if (peer_state_.aborted) return;
   HeaderReader header(bytes);
   Payload payload{payload_size, first};
-  if (take_record(header, payload) || peer_state_.aborted) [[likely]] {
-    return;
-  }
+  if (!take_record(header, payload)) reject();
+  watch_if_kept();
+}
+
+void RecordInput::reject() {
+  if (peer_state_.aborted) return;
   ++mechanisms_.statistics.records_rejected;
   mechanisms_.peer_states.abort(peer_state_.peer, Errc::protocol_error);
+}
+
+// What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
+inline void RecordInput::watch_if_kept() {
+  if (peer_state_.keeps_for_peer()) mechanisms_.peer_states.watch(peer_state_);
 }
 
 [[gnu::always_inline]] inline bool RecordInput::take_record(HeaderReader& header, Payload& payload) {
@@ -145,16 +180,19 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
   return false;
 }
 
-bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
-  const auto fields = header.take<MessageFields>();
+inline MessageHeader RecordInput::message_header(std::uint8_t first_byte, MessageFields fields) const {
   const bool untagged = (first_byte & kUntagged) != 0;
-  MessageHeader message{.envelope = {untagged ? 0 : fields.tag, peer_state_.peer, untagged},
-                        .id = fields.id,
-                        .has_data = (first_byte & kHasData) != 0,
-                        .awaited = awaited_of(first_byte),
-                        .candidate = (first_byte & kCandidate) != 0,
-                        .header_only = (first_byte & kHeaderOnly) != 0,
-                        .quiet = kind_of(first_byte) >= RecordKind::quiet_message};
+  return {.envelope = {untagged ? 0 : fields.tag, peer_state_.peer, untagged},
+          .id = fields.id,
+          .has_data = (first_byte & kHasData) != 0,
+          .awaited = awaited_of(first_byte),
+          .candidate = (first_byte & kCandidate) != 0,
+          .header_only = (first_byte & kHeaderOnly) != 0,
+          .quiet = kind_of(first_byte) >= RecordKind::quiet_message};
+}
+
+bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
+  MessageHeader message = message_header(first_byte, header.take<MessageFields>());
   if (message.has_data) message.data = header.take<std::uint64_t>();
   const bool whole = is_whole_message(kind_of(first_byte));
   const auto head = whole ? HeadFields{} : header.take<HeadFields>();
@@ -225,7 +263,7 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
   switch (header.take<ControlMessageKind>()) {
     case ControlMessageKind::done: {
       const auto control_message = header.take<Done>();
-      return header.ok() && take_answer(control_message.id, {});
+      return header.ok() && (mechanisms_.requests.succeed(peer_state_, control_message.id) || take_answer(control_message.id, {}));
     }
     case ControlMessageKind::failed: {
       const auto control_message = header.take<Failed>();

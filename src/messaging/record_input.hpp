@@ -13,7 +13,11 @@ class RecordInput {
   /// keep for the peer. For any other it does nothing, and returns false.
   bool take_predicted(ConstBytes header, std::size_t payload_size, ConstBytes first);
   /// Takes in a record of any kind. A malformed one aborts the session.
-  void take_any(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  [[gnu::noinline]] void take_any(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  /// Takes in a pushed message. The peer state may be gone afterwards, unless the message was placed.
+  Reception take_pushed(const PushedMessage& pushed);
+  /// Ends the pushed send with this id, which the transport says has been delivered.
+  void take_delivery(std::uint32_t id);
   Landing landing();
   void landed(std::size_t size);
   void payload_lost();
@@ -47,6 +51,11 @@ class RecordInput {
   bool take_strides(HeaderReader& header, Payload& payload);
   bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
   bool take_lone_delivery_ack(ConstBytes header, std::size_t payload_size);
+  [[gnu::noinline]] void take_unplaced(const PushedMessage& pushed);
+  MessageHeader message_header(std::uint8_t first_byte, MessageFields fields) const;
+  /// Ends the session over something malformed.
+  [[gnu::cold]] void reject();
+  void watch_if_kept();
   bool take_record(HeaderReader& header, Payload& payload);
   bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
   bool take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload);

@@ -73,6 +73,9 @@ inline constexpr std::uint8_t kStrided = 0x40;
 /// Flag of a write: `AccumulateFields` follow its other fields.
 inline constexpr std::uint8_t kAccumulates = 0x80;
 
+// The flags of a pushed message are `kHasData`, `kUntagged`, and the `RecordKind` that it would have as a record.
+static_assert((kKindMask | kHasData | kUntagged) <= PushedMessage::kFlagBits);
+
 enum class ControlMessageKind : std::uint8_t {
   done,
   failed,

@@ -54,10 +54,11 @@ class Restarts {
 
   /// Call before anything of the peer's is used. It may have been sent after another domain met the peer's successor.
   void heed_replacements(PeerIndex peer) {
-    if (unannounced_replacements != replacements_seen_) [[unlikely]] {
+    if (has_replacements()) [[unlikely]] {
       end_sessions_with_replaced(peer);
     }
   }
+  bool has_replacements() const { return unannounced_replacements != replacements_seen_; }
   void successor_opened(PeerIndex peer);
   void unpin_accesses(PeerIndex peer) { pinned_accesses_.erase(peer); }
   /// Call when a session has ended, and its operations have failed. `was_pinged` says whether a ping was among them.

@@ -25,6 +25,10 @@ class Sink {
   /// Called when an operation ends. The sink may fill in the completion's `peer` and `address`. `counter`, if set,
   /// counts it. `enqueue` is false for the success of a quiet operation.
   virtual void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) = 0;
+  /// A shortcut in place of `completed`, for a success that has no counter and is to be enqueued: of a send, or of a
+  /// receive whose message has only now arrived. Returns the completion in its final place, as it is by default but for
+  /// its `peer`, for the caller to fill in at once. Or it does nothing, and returns null.
+  virtual Completion* enqueue_success(PeerIndex /*peer*/, Operation /*operation*/) { return nullptr; }
   /// Called when a peer's RMA operation has succeeded here. `region_counter` is the region's write counter, if it has
   /// one and was written.
   virtual void accessed(RemoteAccess access, Counter* region_counter) = 0;

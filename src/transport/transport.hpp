@@ -6,8 +6,9 @@
 // and says how much payload fits. So priorities, packing and backpressure are decided once, above every transport, at
 // the last moment; and nothing waits in a stream behind data that cannot move.
 //
-// There is one short path. When the client has nothing queued for a peer, it may push a new record instead, and a
-// transport that could send it at once does so. Any transport may always refuse.
+// There is one short path. When the client has nothing queued for a peer, it may push a whole message instead, and a
+// transport that could send it at once does so. Any transport may always refuse. If the peer's client can place a
+// pushed message as it arrives, the transports confirm that between them, and no record answers it.
 //
 // The transport calls its client only from `receive` and `transmit`. The client may leave `TransportNotes`
 // at any time, also from within those calls.
@@ -51,15 +52,29 @@ struct OutRecord {
   bool draws_response = false;
 };
 
-/// So that a pushed header can be copied in whole steps, it may be read and sent up to the next multiple of this.
-inline constexpr std::size_t kPushedHeaderPadding = 16;
+/// A whole message on the short path. It keeps its place among the session's records.
+struct PushedMessage {
+  /// The bits that `flags` may have, whose meaning is the client's.
+  static constexpr std::uint8_t kFlagBits = 0x7f;
 
-/// All that the client has for one peer: one record, and perhaps before it one that is only a header.
-struct PushedRecords {
-  /// The header of the first of two records, which has no payload. Empty if there is only one record.
-  ConstBytes first_header;
-  ConstBytes header;
+  std::uint64_t tag = 0;
+  std::uint64_t data = 0;
+  std::uint32_t id = 0;  ///< The sender's name for it, which comes back in `TransportClient::delivered`.
+  std::uint8_t flags = 0;
   ConstBytes payload;
+};
+
+/// What the sender of a pushed message tells its own transport besides.
+struct PushTerms {
+  bool awaited = true;  ///< Whether anybody waits to hear of the delivery.
+  ConstBytes prelude;   ///< The header of a record without payload that is to arrive just before the message, or empty.
+};
+
+/// What a client has done with a pushed message.
+enum class Reception : std::uint8_t {
+  deferred,  ///< It is not known to be in its buffer. The clients settle the rest by records.
+  placed,
+  placed_last,  ///< It is in its buffer, and no more is expected of this peer for now.
 };
 
 /// What the client could send to one peer now, given room.
@@ -126,6 +141,11 @@ class TransportClient {
   /// Called when a record's header has arrived. `first` is the start of its payload: all of it, some or none. The
   /// header may be malformed, but does not change during the call; `first` may, if the peer is hostile.
   virtual void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) = 0;
+  /// Called when a pushed message has arrived. Its payload may change during the call, if the peer is hostile.
+  virtual Reception message_arrived(PeerIndex /*peer*/, const PushedMessage& /*message*/) { return Reception::deferred; }
+  /// Called once for each pushed message that the peer's client has placed, in their order. For one that is awaited,
+  /// that is before anything that the peer has sent since.
+  virtual void delivered(PeerIndex /*peer*/, std::uint32_t /*id*/) {}
   /// Returns where the next bytes of the current record's payload go. The transport then reports them with `landed`.
   virtual Landing landing(PeerIndex peer) = 0;
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
@@ -167,10 +187,10 @@ class TransportNotes {
 
   /// The client has records for the peer: open a session if need be, and pull until the backlog is empty.
   virtual void request_send(PeerIndex peer) = 0;
-  /// In place of `request_send`, and only from a post. Either sends the records in an open session whose peer is
+  /// In place of `request_send`, and only from a post. Either sends the message in an open session whose peer is
   /// watched, so that no `transmit` is needed, or does nothing and returns false. It neither calls the client nor
   /// throws.
-  virtual bool send_now(PeerIndex /*peer*/, const PushedRecords& /*records*/) { return false; }
+  virtual bool send_now(PeerIndex /*peer*/, const PushedMessage& /*message*/, const PushTerms& /*terms*/) { return false; }
   /// Open a session if need be, and end it if the peer falls silent while `waiting_on` holds.
   /// `request_send` implies this.
   virtual void watch(PeerIndex peer) = 0;

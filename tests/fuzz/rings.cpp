@@ -46,9 +46,9 @@ class Party final : TransportNotes {
         theirs_(memory.views[side].their_side()),
         large_ring_(memory.session().large_rings[side]),
         high_fan_in_(side == 0),
-        reader_(kPeer, application_, application_.statistics(), memory.views[side]),
-        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft, high_fan_in_},
-                memory.session(), side, 1 - side) {
+        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft, high_fan_in_, clock_},
+                memory.session(), side, 1 - side),
+ reader_(kPeer, application_, application_.statistics(), memory.views[side], writer_.unconfirmed()) {
     application_.attach(*this);
   }
 
@@ -56,6 +56,7 @@ class Party final : TransportNotes {
 
   void step() {
     reader_.receive(close_reason_);
+    if (close_reason_ == Errc::ok && !writer_.unconfirmed().look()) close_reason_ = Errc::protocol_error;
     writer_.send(close_reason_);
     if (close_reason_ == Errc::ok || std::exchange(ended_, true)) return;
     ours_.ending = Ending::reset;
@@ -69,6 +70,9 @@ class Party final : TransportNotes {
       ours_.ending = Ending(input.below(4));
     } else if (choice < 16) {
       ours_.single_copy_classes = choice;
+    } else if (choice < 24) {
+      ours_.pushes_read += input.below(4);
+      ours_.deferred_pushes[0] ^= input.number();
     } else if (choice < 48) {
       ours_.consumed += input.number();
     } else {
@@ -90,8 +94,8 @@ class Party final : TransportNotes {
   }
 
   void request_send(PeerIndex) override {}
-  bool send_now(PeerIndex, const PushedRecords& records) override {
-    return close_reason_ == Errc::ok && writer_.send_now(records);
+  bool send_now(PeerIndex, const PushedMessage& message, const PushTerms& terms) override {
+    return close_reason_ == Errc::ok && writer_.send_now(message, terms, reader_.count());
   }
   void watch(PeerIndex) override {}
   void abort(PeerIndex, Errc reason) override { close_reason_ = reason; }
@@ -101,8 +105,9 @@ class Party final : TransportNotes {
   const Side& theirs_;
   LargeRing& large_ring_;
   const bool high_fan_in_;
-  RecordReader reader_;
+  const Time clock_{};
   RecordWriter writer_;
+  RecordReader reader_;
   Errc close_reason_ = Errc::ok;
   bool ended_ = false;
 };

@@ -17,7 +17,7 @@ TEST_F(Room, UnmatchedMessagesToManyPeersStopNeitherAtomicsNorAnIdlePeer) {
   constexpr std::uint32_t kPeers = 200;
   for (const Posting posting : {Posting::inject, Posting::normal}) {
     Node node({}, kPeers + 1);
-    node.take_pushed = [](PeerIndex, const PushedRecords&) { return false; };
+    node.take_pushed = [](PeerIndex, const PushedMessage&, const PushTerms&) { return false; };
     for (std::uint32_t peer = 0; peer < kPeers; ++peer) {
       while (node->send(PeerIndex{peer}, 1, largest, {}, posting).ok()) {
       }

@@ -35,6 +35,11 @@ void Node::completed(Completion& completion, PeerIndex peer, Counter* counter, b
   if (enqueue) reports.push_back({completion, peer});
 }
 
+Completion* Node::enqueue_success(PeerIndex peer, Operation) {
+  const ScarceMemory::Scope plenty(false);
+  return &reports.emplace_back(Report{{}, peer});
+}
+
 void Node::accessed(RemoteAccess access, Counter* region_counter) {
   ++(access == RemoteAccess::read ? remote_reads : remote_writes);
   region_writes += region_counter != nullptr;
@@ -50,11 +55,11 @@ World::World(std::size_t nodes, const Settings& settings, std::uint64_t seed)
   while (nodes_.size() < nodes) {
     const auto from = PeerIndex(nodes_.size());
     nodes_.emplace_back(std::make_unique<Node>(settings, nodes))->take_pushed =
-        [this, from](PeerIndex to, const PushedRecords& records) { return take_pushed(from, to, records); };
+        [this, from](PeerIndex to, const PushedMessage& message, const PushTerms& terms) { return take_pushed(from, to, message, terms); };
   }
 }
 
-bool World::take_pushed(PeerIndex from, PeerIndex to, const PushedRecords& records) {
+bool World::take_pushed(PeerIndex from, PeerIndex to, const PushedMessage& message, const PushTerms& terms) {
   if (share_of_pushes_taken == 0 || !random_.chance(share_of_pushes_taken)) return false;
   const ScarceMemory::Scope plenty(false);
   const auto put_on_wire = [&](ConstBytes header, ConstBytes payload) {
@@ -62,8 +67,9 @@ bool World::take_pushed(PeerIndex from, PeerIndex to, const PushedRecords& recor
     ++wire_records;
     wire(from, to).push_back({{Data(header.begin(), header.end()), Data(payload.begin(), payload.end())}});
   };
-  if (!records.first_header.empty()) put_on_wire(records.first_header, {});
-  put_on_wire(records.header, records.payload);
+  if (!terms.prelude.empty()) put_on_wire(terms.prelude, {});
+  put_on_wire({}, message.payload);
+  wire(from, to).back().pushed = message;
   // The messenger has said that this is all it has, so `check_notes` will object to any backlog that is left.
   (*this)[from].asked_to_send[number(to)] = false;
   (*this)[from].watched[number(to)] = true;
@@ -124,10 +130,20 @@ void World::begin_arrival(PeerIndex from, PeerIndex to, Flight& flight) {
   with_scarce_memory([&] { (*this)[to]->record_arrived(from, record.header, size, first); });
 }
 
+void World::deliver_pushed(PeerIndex from, PeerIndex to) {
+  Flight flight = std::move(wire(from, to).front());
+  wire(from, to).pop_front();
+  if (flight.confirms) return with_scarce_memory([&] { (*this)[to]->delivered(from, *flight.confirms); });
+  flight.pushed->payload = flight.record.payload;
+  if (with_scarce_memory([&] { return (*this)[to]->message_arrived(from, *flight.pushed); }) != Reception::deferred)
+    wire(to, from).push_back({.confirms = flight.pushed->id});
+}
+
 bool World::deliver(PeerIndex from, PeerIndex to) {
   if (carry_out_abort(to, from)) return true;
   if (wire(from, to).empty()) return false;
   Flight& flight = wire(from, to).front();
+  if (flight.pushed || flight.confirms) return deliver_pushed(from, to), true;
   const Data& payload = flight.record.payload;
   if (!flight.delivered) {
     begin_arrival(from, to, flight);

@@ -1,6 +1,6 @@
 // Messengers joined by an in-memory transport that is as awkward as the interface allows: it offers any room, cuts
 // payloads anywhere, reads them late, and returns loans in any order. One seed decides it all. With an even
-// seed it also takes half of the records that are pushed.
+// seed it also takes half of the messages that are pushed.
 #pragma once
 
 #include <deque>
@@ -36,14 +36,15 @@ struct Node final : Sink, TransportNotes {
   std::optional<Report> take(std::uintptr_t number);
 
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
+  Completion* enqueue_success(PeerIndex peer, Operation operation) override;
   void accessed(RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   void request_send(PeerIndex peer) override { asked_to_send[number(peer)] = watched[number(peer)] = true; }
-  bool send_now(PeerIndex peer, const PushedRecords& records) override { return take_pushed(peer, records); }
+  bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override { return take_pushed(peer, message, terms); }
   void watch(PeerIndex peer) override { watched[number(peer)] = true; }
   void abort(PeerIndex peer, Errc reason) override { aborted[number(peer)] = reason; }
 
-  std::function<bool(PeerIndex, const PushedRecords&)> take_pushed;
+  std::function<bool(PeerIndex, const PushedMessage&, const PushTerms&)> take_pushed;
   Statistics statistics;
   RegionTable regions;
   Messenger messenger;
@@ -93,6 +94,8 @@ class World {
     ConstBytes lent;  ///< Read only on arrival.
     std::uint64_t loan = 0;
     std::optional<std::size_t> delivered;
+    std::optional<PushedMessage> pushed;  ///< Its payload is the record's.
+    std::optional<std::uint32_t> confirms;  ///< In place of a record: the id of a pushed message that was placed.
   };
   struct Loan {
     PeerIndex lender;
@@ -101,7 +104,8 @@ class World {
 
   std::deque<Flight>& wire(PeerIndex from, PeerIndex to) { return wires_[number(from) * nodes_.size() + number(to)]; }
   std::size_t any_room();
-  bool take_pushed(PeerIndex from, PeerIndex to, const PushedRecords& records);
+  bool take_pushed(PeerIndex from, PeerIndex to, const PushedMessage& message, const PushTerms& terms);
+  void deliver_pushed(PeerIndex from, PeerIndex to);
   void begin_arrival(PeerIndex from, PeerIndex to, Flight& flight);
   bool release_one();
   bool carry_out_abort(PeerIndex node, PeerIndex peer);

@@ -74,9 +74,16 @@ class AddressVectorState : public InDomain,
 
   /// The library's index for the application's peer number, or nothing if that number is not in use.
   std::optional<PeerIndex> index_of(Peer peer) const {
-    if (static_cast<std::uint32_t>(peer) < in_order_) return static_cast<PeerIndex>(peer);
+    const PeerIndex index = index_or_none(peer);
+    return index != kNoIndex ? std::optional(index) : std::nullopt;
+  }
+  static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};
+  PeerIndex index_or_none(Peer peer) const {
+    if (static_cast<std::uint32_t>(peer) < in_order_) [[likely]] {
+      return static_cast<PeerIndex>(peer);
+    }
     const Entry<PeerIndex>* entry = indexes_.find(peer);
-    return entry != nullptr && entry->value != kNoIndex ? std::optional(entry->value) : std::nullopt;
+    return entry != nullptr ? entry->value : kNoIndex;
   }
   /// The application's peer number for an index, or `kUnlistedPeer` if it has given the address none.
   Peer number_of(PeerIndex index) const {
@@ -137,7 +144,6 @@ class AddressVectorState : public InDomain,
   const paths::Guests* guests() const override { return guests_.get(); }
 
  private:
-  static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};
   template <class Id>
   struct Entry {
     Id value{static_cast<std::uint32_t>(kUnlistedPeer)};

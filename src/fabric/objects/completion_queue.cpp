@@ -24,6 +24,13 @@ void QueueState::push_when_full(const Completion& completion, ResultOrigin origi
   ready_.raise();
 }
 
+Completion* QueueState::push_blank_entry(ResultOrigin origin) noexcept {
+  if (entries_.size() == entries_.capacity()) return nullptr;
+  ++size_;
+  ready_.raise();
+  return &entries_.emplace_back(origin).completion;
+}
+
 bool QueueState::make_room() noexcept try {
   if (first_ > entries_.size() / 2) {
     entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_, 0)));
@@ -40,7 +47,7 @@ void QueueState::rename_next(std::size_t count) {
     domain().freed_numbers.rename(origin, completion.peer, completion.address);
 }
 
-inline std::size_t QueueState::take(std::span<Completion> out) {
+std::size_t QueueState::take(std::span<Completion> out) {
   SENNIT_ASSERT(size_ == entries_.size() - first_ + lost_);
   if (size_ == 0) return 0;
   const std::size_t count = std::min(out.size(), size_ - lost_);
@@ -78,9 +85,25 @@ std::size_t QueueState::take_lost(std::span<Completion> out) {
   return count;
 }
 
+// Only one thread's array is offered at a time. Any other finds its completions among the entries.
+template <class MakeProgress>
+[[gnu::always_inline]] inline std::size_t QueueState::gather(std::span<Completion> out, MakeProgress make_progress) {
+  if (offer_.next != nullptr || out.empty()) [[unlikely]] {
+    make_progress([this] { return size_ != 0; });
+    return take(out);
+  }
+  struct Withdrawal {
+    ~Withdrawal() { offer = {}; }
+    Offer& offer;
+  } const withdrawal{offer_ = {out.data(), out.data() + out.size()}};
+  make_progress([this, first = out.data()] { return offer_.next != first || size_ != 0; });
+  const auto count = static_cast<std::size_t>(offer_.next - out.data());
+  return size_ == 0 ? count : count + take(out.subspan(count));
+}
+
 std::size_t QueueState::poll(std::span<Completion> out) {
-  if (size() == 0 || size() < out.size()) progress().poll([this] { return size() != 0; });
-  return take(out);
+  if (size_ != 0 && size_ >= out.size()) return take(out);
+  return gather(out, [this](const auto& has_any) { progress().poll(has_any); });
 }
 
 // An interrupt lasts until a wait has shown it, by returning nothing.
@@ -88,12 +111,11 @@ std::size_t QueueState::wait(std::span<Completion> out, Duration timeout) {
   if (size() != 0) return poll(out);
   const auto before = interrupts_;
   const bool was_interrupted = std::exchange(interrupt_next_, false);
-  if (!was_interrupted) {
+  const std::size_t count = was_interrupted ? poll(out) : gather(out, [&](const auto& has_any) {
     ++waiters_;
-    progress().wait([this, before] { return size() != 0 || interrupts_ != before; }, timeout, ready_.waiters());
+    progress().wait([this, has_any, before] { return has_any() || interrupts_ != before; }, timeout, ready_.waiters());
     --waiters_;
-  }
-  const std::size_t count = was_interrupted ? poll(out) : take(out);
+  });
   interrupt_next_ |= count != 0 && (was_interrupted || interrupts_ != before);
   return count;
 }
@@ -120,7 +142,7 @@ CompletionQueue::~CompletionQueue() = default;
   return state_->poll(out);
 }
 
-std::size_t CompletionQueue::wait(std::span<Completion> out, Duration timeout) {
+[[gnu::flatten, gnu::hot]] std::size_t CompletionQueue::wait(std::span<Completion> out, Duration timeout) {
   const auto locked = state_->lock();
   state_->domain().program.note_wait();
   return state_->wait(out, timeout);

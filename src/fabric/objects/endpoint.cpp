@@ -10,6 +10,59 @@ namespace sennit {
 
 using fabric::Access;
 using messaging::Messenger;
+using messaging::PlainSend;
+using messaging::Posting;
+
+namespace {
+
+// A *plain* send or receive has one piece of memory, a tag, and no option that is rare. It tries the short path first.
+
+template <class Byte>
+bool is_one_piece(const BufferList<Byte>& list) {
+  return list.pieces().size() == 1 && list.strides() == nullptr;
+}
+
+bool is_plain(const ConstIoVec& data, const SendOptions& options) {
+  return is_one_piece(data) && options.counter == nullptr &&
+         !(options.untagged | options.fence | options.more | options.buffered | options.unlimited_copy);
+}
+
+bool is_plain(const IoVec& buffer, const ReceiveOptions& options) {
+  return is_one_piece(buffer) && options.counter == nullptr && !(options.untagged | options.quiet) && !options.multi_min_free;
+}
+
+[[gnu::noinline, gnu::flatten, gnu::hot]] Status post_any_send(fabric::EndpointState& state, Peer to, Tag tag,
+                                                               const ConstIoVec& data, const SendOptions& options, Posting posting) {
+  return state.post_locked_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    if (posting == Posting::inject || options.buffered)
+      messenger.set_poster(fabric::this_thread_as_poster(state.options()));
+    return messenger.send(peer, tag, data, options, posting);
+  });
+}
+
+[[gnu::noinline, gnu::flatten, gnu::hot]] Status post_any_receive(fabric::EndpointState& state, Peer from, Tag tag,
+                                                                  const IoVec& buffer, const ReceiveOptions& options) {
+  return state.post_locked_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.receive(peer, tag, buffer, options);
+  });
+}
+
+template <PlainSend kForm>
+[[gnu::noinline, gnu::flatten, gnu::hot]] Status post_send(fabric::EndpointState& state, Peer to, Tag tag,
+                                                           const ConstIoVec& data, const SendOptions& options) {
+  if (has_device_memory(data.pieces())) return Errc::device_memory;
+  const auto try_plain = [&](Messenger& messenger, PeerIndex peer) {
+    if (!is_plain(data, options)) return false;
+    if (kForm == PlainSend::inject) messenger.set_poster(fabric::this_thread_as_poster(state.options()));
+    if (kForm != PlainSend::inject && options.quiet != options.copy) return false;
+    return messenger.send_plain<kForm>(peer, tag, data.pieces()[0], options);
+  };
+  return state.post_plain<true>(to, try_plain, [&] {
+    return post_any_send(state, to, tag, data, options, kForm == PlainSend::inject ? Posting::inject : Posting::normal);
+  });
+}
+
+}  // namespace
 
 Endpoint::Endpoint(Domain& domain, const EndpointOptions& options)
     : state_(fabric::make_state<fabric::EndpointState>(Access::state(domain), options)) {}
@@ -33,21 +86,13 @@ Address Endpoint::address() const { return state_->address(); }
 
 void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
 
-[[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
-  if (has_device_memory(data.pieces())) return Errc::device_memory;
-  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
-    if (options.buffered) messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
-    return messenger.send(peer, tag, data, options);
-  });
+Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+  return options.copy ? post_send<PlainSend::quiet_copy>(*state_, to, tag, data, options)
+                      : post_send<PlainSend::signaled>(*state_, to, tag, data, options);
 }
 
-[[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
-                                                   const SendOptions& options) {
-  if (has_device_memory(data.pieces())) return Errc::device_memory;
-  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
-    messenger.set_poster(fabric::this_thread_as_poster(state_->options()));
-    return messenger.send(peer, tag, data, options, messaging::Posting::inject);
-  });
+Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+  return post_send<PlainSend::inject>(*state_, to, tag, data, options);
 }
 
 Status Endpoint::flush(Duration timeout) { return state_->flush(timeout, {}); }
@@ -56,9 +101,10 @@ Status Endpoint::flush(Duration timeout, const OnWait& on_wait) { return state_-
 [[gnu::flatten, gnu::hot]] Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer,
                                                     const ReceiveOptions& options) {
   if (has_device_memory(buffer.pieces())) return Errc::device_memory;
-  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
-    return messenger.receive(peer, tag, buffer, options);
-  });
+  const auto try_plain = [&](Messenger& messenger, PeerIndex peer) {
+    return is_plain(buffer, options) && messenger.receive_plain(peer, tag, buffer.pieces()[0], options);
+  };
+  return state_->post_plain<false>(from, try_plain, [&] { return post_any_receive(*state_, from, tag, buffer, options); });
 }
 
 Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOptions& options) {

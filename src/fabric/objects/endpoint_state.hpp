@@ -39,6 +39,31 @@ class EndpointState : public InDomain {
       return Errc::closed;
     }
     const std::scoped_lock locked(progress);
+    return post_locked(options, call);
+  }
+
+  /// The short path of `post_to`, for options without a counter. It first lets `try_plain(messenger, index)` post the
+  /// operation. If that returns false it has done nothing, and `post_any()` is called, which must use `post_locked_to`.
+  template <bool kSends, class TryPlain, class PostAny>
+  Status post_plain(Peer peer, TryPlain try_plain, PostAny post_any) {
+    Progress& progress = this->progress();
+    if (progress.inherited()) [[unlikely]] {
+      return Errc::closed;
+    }
+    const std::scoped_lock locked(progress);
+    if (stack_ && stack_->running() && progress.clock_is_wound()) [[likely]] {
+      const PeerIndex index = stack_->peers().index_or_none(peer);
+      if (index != AddressVectorState::kNoIndex && try_plain(stack_->messenger(), index)) [[likely]] {
+        if (stack_->messenger().take_transmit_due() || kSends) progress.posted();
+        return {};
+      }
+    }
+    return post_any();
+  }
+
+  template <class Options, class Call>
+  Status post_locked(const Options& options, Call call) {
+    Progress& progress = this->progress();
     if (options.counter != nullptr || !stack_ || !stack_->running()) [[unlikely]] {
       if (const Status refusal = refusal_of(options.counter); !refusal.ok()) return refusal;
     }
@@ -64,12 +89,11 @@ class EndpointState : public InDomain {
   /// Posts an operation to one peer: like `post`, but it looks the peer's index up and runs `call(messenger, index)`.
   template <class Options, class Call>
   Status post_to(Peer peer, const Options& options, Call call) {
-    return post(options, [&](messaging::Messenger& messenger) -> Status {
-      if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
-      const std::optional<PeerIndex> index = stack_->peers().index_of(peer);
-      if (!index) return Errc::unknown_peer;
-      return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
-    });
+    return post(options, to_peer<Options>(peer, call));
+  }
+  template <class Options, class Call>
+  Status post_locked_to(Peer peer, const Options& options, Call call) {
+    return post_locked(options, to_peer<Options>(peer, call));
   }
 
   /// As `post_to`, for a read, write or atomic.
@@ -124,6 +148,16 @@ class EndpointState : public InDomain {
                                            std::uint32_t epoch);
 
  private:
+  template <class Options, class Call>
+  auto to_peer(Peer peer, Call& call) {
+    return [this, peer, &call](messaging::Messenger& messenger) -> Status {
+      if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
+      const std::optional<PeerIndex> index = stack_->peers().index_of(peer);
+      if (!index) return Errc::unknown_peer;
+      return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
+    };
+  }
+
   static bool more_follows(const SendOptions& options) { return options.more; }
   static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
   static std::uint64_t most_successes(const SendOptions& /*options*/) { return 1; }

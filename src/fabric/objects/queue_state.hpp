@@ -23,6 +23,16 @@ class QueueState : public InDomain {
     ready_.raise();
   }
 
+  /// Adds a default completion for the caller to fill in, or returns null if that would need memory. If a thread is
+  /// waiting or polling here, and nothing is ahead of it, it lies in that thread's own array.
+  Completion* push_blank(ResultOrigin origin) noexcept {
+    if (offer_.next != offer_.end && size_ == 0) [[likely]] {
+      ready_.waiters().changed();
+      return new (offer_.next++) Completion;
+    }
+    return push_blank_entry(origin);
+  }
+
   std::size_t poll(std::span<Completion> out);
   std::size_t wait(std::span<Completion> out, Duration timeout);
   void interrupt();
@@ -40,16 +50,28 @@ class QueueState : public InDomain {
 
  private:
   struct Entry {
+    explicit Entry(ResultOrigin origin) : origin(origin) {}
+    Entry(const Completion& completion, ResultOrigin origin) : completion(completion), origin(origin) {}
+
     Completion completion;
     ResultOrigin origin;
   };
 
+  /// What is left of the array of a thread that waits or polls. Both are null while there is none.
+  struct Offer {
+    Completion *next = nullptr, *end = nullptr;
+  };
+
+  /// Offers `out` while `make_progress(has_any)` runs, and then fills the rest of it from the entries.
+  template <class MakeProgress>
+  std::size_t gather(std::span<Completion> out, MakeProgress make_progress);
   [[gnu::noinline]] void push_when_full(const Completion& completion, ResultOrigin origin) noexcept;
+  [[gnu::noinline]] Completion* push_blank_entry(ResultOrigin origin) noexcept;
   bool make_room() noexcept;
   [[gnu::noinline]] std::size_t take_lost(std::span<Completion> out);
   [[gnu::noinline]] void rename_next(std::size_t count);
   [[gnu::noinline]] void note_room();
-  std::size_t take(std::span<Completion> out);
+  [[gnu::noinline]] std::size_t take(std::span<Completion> out);
 
   /// The completions, of which those from `first_` on are unread. It is not a ring, so a queue that keeps up stays in a
   /// few cache lines.
@@ -58,6 +80,7 @@ class QueueState : public InDomain {
   /// How many completions were dropped for lack of memory. Each is reported as a failure with no details.
   std::size_t lost_ = 0;
   std::size_t size_ = 0;  ///< How many completions are unread: the entries from `first_` on, and the lost ones.
+  Offer offer_;
   ReadyFlag ready_;
   std::uint32_t waiters_ = 0;
   std::uint32_t interrupts_ = 0;

@@ -57,6 +57,14 @@ void Reporter::count_late_failures(const Counter* counter) { late_failures_ = bo
   report(completion, peer, counter, enqueue);
 }
 
+[[gnu::hot]] Completion* Reporter::enqueue_success(PeerIndex peer, Operation operation) {
+  QueueState* queue = operation == Operation::send ? send_queue_.get() : receive_queue_.get();
+  const Peer number = peers_.number_of(peer);
+  Completion* completion = queue != nullptr && number != kUnlistedPeer ? queue->push_blank(peers_.origin(peer)) : nullptr;
+  if (completion != nullptr) completion->peer = number;
+  return completion;
+}
+
 inline QueueState* Reporter::queue_for(const Completion& completion) const {
   return is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
 }

@@ -21,6 +21,7 @@ class Reporter final : public messaging::Sink {
   Reporter(AddressVectorState& peers, const Bindings& bindings, Log log);
 
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
+  Completion* enqueue_success(PeerIndex peer, Operation operation) override;
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;

@@ -73,10 +73,11 @@ class Progress {
   /// Refreshes the rough clock from which operations take their ages, if it has stood still while everyone slept. Call
   /// it before a post.
   void wind_clock() {
-    if (!handoff_.caller_in_charge()) [[unlikely]] {
+    if (!clock_is_wound()) [[unlikely]] {
       poller_.recent_time();
     }
   }
+  bool clock_is_wound() const { return handoff_.caller_in_charge(); }
   /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
@@ -95,7 +96,7 @@ class Progress {
   [[gnu::noinline]] void poll();
   /// Makes progress until the predicate is met, and returns whether it was in time. If `queues` are given, the
   /// predicate must become true only with a change to one of them.
-  bool wait(WaitPredicate predicate, Duration timeout, std::span<WaitQueue* const> queues = {});
+  [[gnu::noinline]] bool wait(WaitPredicate predicate, Duration timeout, std::span<WaitQueue* const> queues = {});
   bool wait(WaitPredicate predicate, Duration timeout, WaitQueue& queue) {
     return wait(predicate, timeout, std::array{&queue});
   }

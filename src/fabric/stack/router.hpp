@@ -59,8 +59,8 @@ class Router final : public TransportNotes {
     }
   }
   // A session in shared memory that has not been aborted is the one that serves its peer.
-  bool send_now(PeerIndex peer, const PushedRecords& records) override {
-    return locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, records);
+  bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override {
+    return locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, message, terms);
   }
   void watch(PeerIndex peer) override {
     const PolledTransport* polled = in_use_for(peer);

@@ -45,7 +45,8 @@ class Quota {
   bool admits(std::uint64_t held_by_peer, std::uint64_t amount) const {
     return fits(held_by_peer, amount) || held_by_peer == 0;
   }
-  bool half_free() const { return 2 * used_ <= limit_; }
+  bool half_free() const { return half_free_with(0); }
+  bool half_free_with(std::uint64_t amount) const { return used_ + amount <= limit_ / 2; }
   void take(std::uint64_t amount) { used_ += amount; }
   void give_back(std::uint64_t amount) { used_ -= amount; }
 

@@ -32,9 +32,13 @@ class PostedReceives {
     return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(peer_state, envelope);
   }
 
-  /// The earliest posted receive from this peer or from any source, whatever its tag; or null.
-  Receive* oldest(const PeerState& peer_state) const { return earlier(peer_state.posted.front(), any_source_.front()); }
-
+  /// The oldest receive that names the peer, if none from any source is older and it is in no index; or null.
+  Receive* plain_front(const PeerState& peer_state) const {
+    Receive* front = peer_state.posted.front();
+    return index_.empty() && earlier(front, any_source_.front()) == front ? front : nullptr;
+  }
+  /// Whether any receive would take a message of this peer's, given the right tag.
+  bool any_for(const PeerState& peer_state) const { return !peer_state.posted.empty() || !any_source_.empty(); }
   std::uint64_t next_order() const { return next_order_; }
 
   /// Calls `visit(receive)`, in posting order and until it returns false, for each receive from this peer or from any
@@ -64,7 +68,7 @@ class PostedReceives {
   }
   bool indexed(const Receive& receive) const { return !index_.empty() && index_.contains(slot_of(receive.id)); }
 
-  Receive* search(const PeerState& peer_state, const Envelope& envelope);
+  [[gnu::noinline]] Receive* search(const PeerState& peer_state, const Envelope& envelope);
   Receive* earliest_in(const ReceiveList& list, const Envelope& envelope);
   bool catch_up(const ReceiveList& list);
   void index(const Receive& receive);

@@ -28,6 +28,8 @@ struct Receive {
   bool disowned = false;  ///< Whether the application's buffer has gone. See `Disowning`.
   bool outlasts_closing = false;
   bool beyond_limit = false;  ///< Whether it was admitted to a full queue as its peer's only one, and takes no place.
+  /// Whether it is a tagged receive into one piece, which takes a place and wants only a completion in the queue.
+  bool is_plain = false;
   Role role = Role::receive;
   Buffer buffer;
   void* context = nullptr;

@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/memory_range.hpp"
+#include "messaging/records.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -62,23 +63,42 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
     slab_.give_back(*receive);
     return Errc::out_of_resources;
   }
-  receive->beyond_limit = is_full;
-  beyond_limit_ += is_full;
-  receive->quiet = options.quiet;
-  receive->outlasts_closing = options.outlasts_closing;
-  receive->accepting = true;
-  receive->disowned = false;
-  receive->role = role;
-  receive->context = options.context;
-  receive->counter = options.counter;
-  receive->used = receive->outstanding = 0;
-  if (role == Role::multi_receive) receive->min_free = *options.multi_min_free;
-  receive->label = options.label;
-  receive->posted_at = completions_.stamp();
+  fill_in(*receive, role, options, is_full);
+  receive->is_plain = role == Role::receive && receive->buffer.pieces == 0 && !is_full && !options.untagged && !options.quiet && options.counter == nullptr;
   completions_.note_beginning({true, slot_of(receive->id)});
-  receive->ending = Errc::ok;
   admitted = receive;
   return Errc::ok;
+}
+
+inline void Receives::fill_in(Receive& receive, Role role, const ReceiveOptions& options, bool beyond_limit) {
+  receive.beyond_limit = beyond_limit;
+  beyond_limit_ += beyond_limit;
+  receive.quiet = options.quiet;
+  receive.outlasts_closing = options.outlasts_closing;
+  receive.accepting = true;
+  receive.disowned = false;
+  receive.role = role;
+  receive.context = options.context;
+  receive.counter = options.counter;
+  receive.used = receive.outstanding = 0;
+  if (role == Role::multi_receive) receive.min_free = *options.multi_min_free;
+  receive.label = options.label;
+  receive.posted_at = completions_.stamp();
+  receive.ending = Errc::ok;
+}
+
+bool Receives::post_plain(PeerState& source, Tag tag, Bytes buffer, const ReceiveOptions& options) {
+  if (completions_.closing() || completions_.observed() || is_impossible(buffer) || slab_.lent() >= limit_) [[unlikely]] {
+    return false;
+  }
+  Receive* receive = slab_.take();
+  if (receive == nullptr) return false;
+  receive->buffer = {buffer.data(), buffer.size()};
+  fill_in(*receive, Role::receive, {.context = options.context, .label = options.label, .outlasts_closing = options.outlasts_closing}, false);
+  receive->pattern = Pattern::of(source.peer, tag, options.ignore, false);
+  receive->is_plain = true;
+  post_for(&source, *receive);
+  return true;
 }
 
 bool Receives::has_none_for(PeerIndex peer) const {
@@ -95,17 +115,21 @@ bool Receives::post(Receive& receive) {
       fail(receive, Errc::out_of_resources);
       return false;
     }
-    // Whatever else waits for the peer has had it watched, unless that has outlasted the session.
-    const Receive* const oldest = source->posted.front();
-    if ((oldest == nullptr || (oldest->outlasts_closing && !receive.outlasts_closing)) && !source->requests.any())
-      peer_states_.watch(*source);
   }
-  posted_.add(source, receive);
-  by_context_.note_posted(receive);
+  post_for(source, receive);
   if (receive.is_peek()) [[unlikely]] {
     ++posted_peeks_;
   }
   return true;
+}
+
+inline void Receives::post_for(PeerState* source, Receive& receive) {
+  // Whatever else waits for the peer has had it watched, unless that has outlasted the session.
+  const Receive* const oldest = source != nullptr ? source->posted.front() : nullptr;
+  const bool watches = source != nullptr && (oldest == nullptr || (oldest->outlasts_closing && !receive.outlasts_closing)) && !source->requests.any();
+  posted_.add(source, receive);
+  by_context_.note_posted(receive);
+  if (watches) peer_states_.watch(*source);
 }
 
 Status Receives::watch(PeerIndex peer, const ReceiveOptions& options) {
@@ -153,6 +177,32 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
   completions_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
   completions_.report(completion, peer_state.peer, receive.counter, receive.quiet);
   give_back(receive);
+}
+
+bool Receives::succeed_plain(PeerState& peer_state, const PushedMessage& message) {
+  Receive* receive = posted_.plain_front(peer_state);
+  if (receive == nullptr || !receive->is_plain || (message.tag & ~receive->pattern.ignore) != receive->pattern.tag ||
+      message.payload.size() > receive->buffer.size) [[unlikely]] {
+    return false;
+  }
+  Completion* completion = completions_.enqueue_success(peer_state.peer, Operation::receive);
+  if (completion == nullptr) [[unlikely]] {
+    return false;
+  }
+  completion->context = receive->context;
+  completion->tag = message.tag;
+  completion->data = message.data;
+  completion->size = completion->message_size = message.payload.size();
+  completion->buffer = receive->buffer.data;
+  completion->claim = Claim{next_claim_++};
+  completion->label = receive->label;
+  completion->operation = Operation::receive;
+  completion->has_data = (message.flags & kHasData) != 0;
+  receive->accepting = false;
+  peer_state.posted.pop_front();
+  slab_.give_back(*receive);
+  copy_bytes(receive->buffer.data, message.payload);
+  return true;
 }
 
 void Receives::fail(Receive& receive, Errc reason) {

@@ -36,6 +36,8 @@ class Receives {
              Receive*& admitted);
   /// Adds the receive to those that wait for a message. Returns false if it had to be failed for lack of memory.
   bool post(Receive& receive);
+  /// A shortcut of `admit` and `post`: see `Messenger::receive_plain`.
+  bool post_plain(PeerState& source, Tag tag, Bytes buffer, const ReceiveOptions& options);
   /// Admits and posts a watch, which ends as an unmatched receive from that peer would.
   Status watch(PeerIndex peer, const ReceiveOptions& options);
 
@@ -45,6 +47,9 @@ class Receives {
   void conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim = {});
   /// Does `assign` and `conclude` at once, for the commonest case: a plain receive has all of a message from this peer.
   void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
+  /// A shortcut that also matches a tagged message and copies it, if the oldest receive takes it, names the peer and has
+  /// nothing unusual about it. Otherwise it does nothing, and returns false.
+  bool succeed_plain(PeerState& peer_state, const PushedMessage& message);
   /// Ends with an error a receive that could still have been matched.
   void fail(Receive& receive, Errc reason);
   /// Fails a receive or peek that has met a lost message. Its completion has that place, so that it can be put back.
@@ -78,6 +83,8 @@ class Receives {
   /// Whether no receive or watch names the peer, or is being filled by it. One is then admitted however full the queue
   /// is, since its message would otherwise come early, which takes more memory and more packets.
   [[gnu::noinline]] bool has_none_for(PeerIndex peer) const;
+  void fill_in(Receive& receive, Role role, const ReceiveOptions& options, bool beyond_limit);
+  void post_for(PeerState* source, Receive& receive);
   void stop_accepting(Receive& receive);
   void retire(Receive& receive);
   void give_back(Receive& receive);

@@ -26,26 +26,37 @@ class TagMatcher {
              Sink& sink, Statistics& statistics, const Settings& settings);
 
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
+  /// See `Messenger::receive_plain`.
+  bool receive_plain(PeerState& source, Tag tag, Bytes buffer, const ReceiveOptions& options) {
+    return returned_.empty() && unexpected_.empty() && source.backpressure == nullptr &&
+           receives_.post_plain(source, tag, buffer, options);
+  }
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
   /// Receives or discards, as `role` says, the message that a peek has claimed.
   Status take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options);
 
   /// Matches a new message, or keeps it as unexpected. `first` is as much of its eager part as has arrived.
   bool message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
-  /// A shortcut for a message that has come whole. It applies only if the oldest receive matches, is a plain one and
-  /// has room; otherwise it does nothing and returns false.
-  bool place_expected(PeerState& peer_state, const MessageHeader& message, const std::byte* payload) {
-    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure || receiver_.parks())
-        [[unlikely]] {
+  /// A shortcut for a message that has come whole: the receive that it matches, if that is a plain one, has room and may
+  /// be filled at once. Otherwise null, and the message must go to `message_arrived`.
+  Receive* expecting(const PeerState& peer_state, const Envelope& envelope, std::size_t size) {
+    if (is_occupied(peer_state)) [[unlikely]] {
+      return nullptr;
+    }
+    Receive* receive = receives_.posted().earliest(peer_state, envelope);
+    return receive != nullptr && receive->role == Role::receive && size <= receive->buffer.size ? receive : nullptr;
+  }
+  /// A shortcut of that and `MessageReceiver::place_whole`, for the oldest receive that names the peer.
+  bool place_plain(PeerState& peer_state, const PushedMessage& message) {
+    if (is_occupied(peer_state) || peer_state.aborted || receiver_.has_doubts() || (message.flags & kUntagged) != 0 ||
+        !receives_.succeed_plain(peer_state, message)) [[unlikely]] {
       return false;
     }
-    Receive* receive = receives_.posted().oldest(peer_state);
-    if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
-        receive->buffer.size < message.size) [[unlikely]] {
-      return false;
-    }
-    receiver_.deliver_whole(peer_state, *receive, message, {payload, message.size});
+    ++statistics_.messages_received;
     return true;
+  }
+  Reception reception_after_placing(const PeerState& peer_state) {
+    return receives_.posted().any_for(peer_state) ? Reception::placed : Reception::placed_last;
   }
   bool no_candidate_arrived(PeerState& peer_state);
   /// Call when the peer flushes: it then waits for the delivery ACK of every message that it has sent.
@@ -79,6 +90,10 @@ class TagMatcher {
  private:
   static constexpr std::uint64_t kEveryReceive = ~std::uint64_t{0};
 
+  /// Whether a new message of the peer's needs more than a match and a copy.
+  bool is_occupied(const PeerState& peer_state) const {
+    return peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure || receiver_.parks();
+  }
   bool held_message_arrived(PeerState& peer_state, MessageHeader message, ConstBytes first);
   bool give_older_returned(Receive& receive, const MessageHeader& held);
   bool candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);

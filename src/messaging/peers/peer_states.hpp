@@ -25,6 +25,14 @@ class PeerStates {
     PeerState* peer_state = find_expanded(peer);
     return peer_state || compacted_count_ == 0 ? peer_state : find_compacted(peer);
   }
+  /// The same, but null if it is compacted.
+  PeerState* find_expanded(PeerIndex peer) const {
+    if (latest_ != nullptr && latest_->peer == peer) [[likely]] {
+      return latest_;
+    }
+    const std::uint32_t* place = places_.find(peer);
+    return place != nullptr && *place != 0 ? latest_ = &peer_states_.in_slot(*place - 1) : nullptr;
+  }
   /// Returns `look(peer_state)`, or an empty result if the peer has no peer state. One that is compacted stays so.
   template <class Look, class Result = std::invoke_result_t<Look, const PeerState&>>
   Result inspect(PeerIndex peer, Look look) const {
@@ -62,9 +70,9 @@ class PeerStates {
     transmit_due_ = true;
     if (transport_) transport_->request_send(peer_state.peer);
   }
-  bool send_now(const PeerState& peer_state, const PushedRecords& records) {
+  bool send_now(const PeerState& peer_state, const PushedMessage& message, const PushTerms& terms) {
     transmit_due_ = true;
-    return transport_ != nullptr && transport_->send_now(peer_state.peer, records);
+    return transport_ != nullptr && transport_->send_now(peer_state.peer, message, terms);
   }
   void watch(const PeerState& peer_state) {
     transmit_due_ = true;
@@ -83,11 +91,6 @@ class PeerStates {
   bool take_transmit_due() { return std::exchange(transmit_due_, false); }
 
  private:
-  PeerState* find_expanded(PeerIndex peer) const {
-    if (latest_ != nullptr && latest_->peer == peer) return latest_;
-    const std::uint32_t* place = places_.find(peer);
-    return place != nullptr && *place != 0 ? latest_ = &peer_states_.in_slot(*place - 1) : nullptr;
-  }
   bool is_compacted(PeerIndex peer) const {
     return compacted_count_ != 0 && compacted_.find(peer) && *compacted_.find(peer);
   }

@@ -35,9 +35,13 @@ class MessageReceiver {
   }
   /// Copies a whole message into a plain receive that has room for it, completes that, and queues the delivery ACK.
   void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
+    if (!message.orphaned) control_messages_.delivery_ack(peer_state, message);
+    place_whole(peer_state, receive, message, bytes);
+  }
+  /// The same without the delivery ACK, for a message whose transport confirms it.
+  void place_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
     receive.buffer.write(0, bytes);
     ++statistics_.messages_received;
-    if (!message.orphaned) control_messages_.delivery_ack(peer_state, message);
     receives_.succeed(peer_state, receive, message);
   }
 

@@ -6,30 +6,32 @@
 namespace sennit::messaging {
 namespace {
 
-static_assert(1 + sizeof(MessageFields) + sizeof(std::uint64_t) + kInlineBytes + kPushedHeaderPadding <=
-              kMaxRecordHeader);
 // A candidate has an ordinal too, but no payload unless it is whole.
 static_assert(1 + sizeof(MessageFields) + 2 * sizeof(std::uint64_t) + std::max(sizeof(HeadFields), kInlineBytes) <=
               kMaxRecordHeader);
 
-RecordKind kind_for(const Request& request, bool whole) {
-  if (request.is_signaled()) return whole ? RecordKind::message : RecordKind::message_head;
-  if (request.awaited) return whole ? RecordKind::quiet_message : RecordKind::quiet_message_head;
+constexpr RecordKind kind_for(bool signaled, bool awaited, bool whole) {
+  if (signaled) return whole ? RecordKind::message : RecordKind::message_head;
+  if (awaited) return whole ? RecordKind::quiet_message : RecordKind::quiet_message_head;
   return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
 }
 
-/// Makes the record of a message that is in one piece and leaves whole. It does not lend the payload to the transport.
+RecordKind kind_for(const Request& request, bool whole) {
+  return kind_for(request.is_signaled(), request.awaited, whole);
+}
+
+constexpr std::uint8_t message_flags(bool has_data, bool untagged) {
+  return (has_data ? kHasData : 0) | (untagged ? kUntagged : 0);
+}
+
+/// Makes the record of a message that fits in the header.
 [[gnu::always_inline]] inline void write_whole_message(const Request& request, OutRecord& record) {
   const ConstBytes payload(request.buffer.data, request.buffer.size);
-  begin_header(record, kind_for(request, true), (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0));
+  begin_header(record, kind_for(request, true), message_flags(request.has_data, request.untagged));
   append(record, request.id);
   append(record, request.tag);
   if (request.has_data) append(record, request.data);
-  if (payload.size() > kInlineBytes) {
-    record.payload = payload;
-  } else {
-    copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
-  }
+  copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
 }
 
 /// How many of the message's bytes before `until` the record can take. Packed ones must not be lent for a single copy.
@@ -84,37 +86,61 @@ Status MessageSender::post_strided(PeerIndex to, Tag tag, const ConstIoVec& data
               tag);
 }
 
-inline Status MessageSender::post(const Requests::Draft& draft, Tag tag) {
-  const auto describe = [&](Request& request) {
-    request.untagged = draft.options.untagged;
-    request.tag = draft.options.untagged ? 0 : tag;
-    request.until = eager_size(request);
-    ++statistics_.messages_sent;
-  };
-  return requests_.post(draft, describe, [&](PeerState& peer_state, Request& request) {
-    return !draft.options.more && send_now(peer_state, request);
-  });
+template <PlainSend kForm>
+bool MessageSender::send_plain(PeerState& peer_state, Tag tag, ConstBytes data, const SendOptions& options) {
+  constexpr bool kCopies = kForm != PlainSend::signaled;
+  const SendOptions plain{.context = options.context, .data = options.data, .label = options.label, .quiet = kCopies};
+  const Requests::Draft draft{Operation::send, peer_state.peer, {&data, 1}, plain, kCopies, kForm == PlainSend::inject};
+  return requests_.post_plain(
+      peer_state, draft, [&](Request& request) { describe(request, tag, false); },
+      [&](std::uint32_t id, bool awaited) { return send_now(peer_state, draft, tag, id, data, awaited); });
 }
 
-// Control messages go first, as they would if the transport pulled. They are mostly the delivery ACK of the message
-// that this one answers.
-inline bool MessageSender::send_now(PeerState& peer_state, Request& request) {
-  const bool queued = (peer_state.requests.queued_bytes | peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0 ||
-                      peer_state.control_messages.block_count > 1;
-  if (queued || peer_state.held || peer_state.header_only || peer_state.aborted || request.buffer.pieces != 0 ||
-      request.until != request.buffer.size) [[unlikely]] {
+template bool MessageSender::send_plain<PlainSend::signaled>(PeerState&, Tag, ConstBytes, const SendOptions&);
+template bool MessageSender::send_plain<PlainSend::quiet_copy>(PeerState&, Tag, ConstBytes, const SendOptions&);
+template bool MessageSender::send_plain<PlainSend::inject>(PeerState&, Tag, ConstBytes, const SendOptions&);
+
+inline Status MessageSender::post(const Requests::Draft& draft, Tag tag) {
+  return requests_.post(
+      draft, [&](Request& request) { describe(request, tag, draft.options.untagged); },
+      [&](PeerState& peer_state, const Request& request, bool awaited) {
+        return !draft.options.more && request.buffer.pieces == 0 &&
+               send_now(peer_state, draft, tag, request.id, {request.buffer.data, request.buffer.size}, awaited);
+      });
+}
+
+inline void MessageSender::describe(Request& request, Tag tag, bool untagged) {
+  request.untagged = untagged;
+  request.tag = untagged ? 0 : tag;
+  request.until = eager_size(request);
+  ++statistics_.messages_sent;
+}
+
+// Control messages go first, as they would if the transport pulled. They are mostly the delivery ACK of a message that
+// came before its receive, and that this one answers.
+inline bool MessageSender::send_now(PeerState& peer_state, const Requests::Draft& draft, Tag tag, std::uint32_t id,
+                                    ConstBytes payload, bool awaited) {
+  if ((peer_state.requests.queued_bytes | peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0 ||
+      peer_state.held || peer_state.header_only || peer_state.aborted || payload.size() > whole_bytes_) [[unlikely]] {
     return false;
   }
-  std::array<std::byte, kMaxRecordHeader> header;
-  OutRecord record;
-  record.header = header.data();
-  write_whole_message(request, record);
-  store(&header[record.header_size], std::array<std::byte, kPushedHeaderPadding>{});
-  const PushedRecords records{ControlMessages::front(peer_state), {header.data(), record.header_size}, record.payload};
-  if (!peer_states_.send_now(peer_state, records)) return false;
-  if (peer_state.control_messages.block_count != 0) control_messages_.pop(peer_state);
-  request.moved = request.until;
-  request.handed = true;
+  const SendOptions& options = draft.options;
+  const auto kind = static_cast<std::uint8_t>(kind_for(!draft.injected && !options.quiet, awaited, true));
+  const PushedMessage message{options.untagged ? 0 : tag, options.data.value_or(0), id,
+                              static_cast<std::uint8_t>(kind | message_flags(options.data.has_value(), options.untagged)),
+                              payload};
+  if (peer_state.control_messages.block_count != 0) [[unlikely]] {
+    return send_behind_control_messages(peer_state, message, awaited);
+  }
+  return peer_states_.send_now(peer_state, message, {awaited});
+}
+
+bool MessageSender::send_behind_control_messages(PeerState& peer_state, const PushedMessage& message, bool awaited) {
+  if (peer_state.control_messages.block_count > 1 ||
+      !peer_states_.send_now(peer_state, message, {awaited, ControlMessages::front(peer_state)})) {
+    return false;
+  }
+  control_messages_.pop(peer_state);
   return true;
 }
 
@@ -213,7 +239,7 @@ bool MessageSender::next_any_message(PeerState& peer_state, std::size_t room, Ou
                                                            OutRecord& record) {
   const std::size_t size = next_size(request, request.until, room, record);
   const bool whole = size == request.buffer.size;
-  flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);
+  flags |= message_flags(request.has_data, request.untagged);
   begin_header(record, kind_for(request, whole), flags);
   append(record, MessageFields{request.id, request.tag});
   if (request.has_data) append(record, request.data);

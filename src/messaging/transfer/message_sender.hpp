@@ -7,6 +7,7 @@
 #include "messaging/completions.hpp"
 #include "messaging/peers/peer_states.hpp"
 #include "messaging/transfer/control_messages.hpp"
+#include "messaging/transfer/plain_send.hpp"
 #include "messaging/transfer/requests.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
@@ -33,6 +34,9 @@ class MessageSender {
         held_(peer_states, requests) {}
 
   Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options, bool injected);
+  /// See `Messenger::send_plain`.
+  template <PlainSend kForm>
+  bool send_plain(PeerState& peer_state, Tag tag, ConstBytes data, const SendOptions& options);
 
   /// The bytes of headers and eager parts of messages that have yet to begin. `PeerState::owed_bytes` counts the rest.
   static std::uint64_t backlog(const PeerState& peer_state);
@@ -58,7 +62,9 @@ class MessageSender {
   [[gnu::noinline, gnu::flatten]] Status post_strided(PeerIndex to, Tag tag, const ConstIoVec& data,
                                                       SendOptions options, bool injected);
   /// The short path: a message that has nothing to queue behind leaves from its post, if the transport can take it.
-  bool send_now(PeerState& peer_state, Request& request);
+  bool send_now(PeerState& peer_state, const Requests::Draft& draft, Tag tag, std::uint32_t id, ConstBytes payload, bool awaited);
+  [[gnu::noinline]] bool send_behind_control_messages(PeerState& peer_state, const PushedMessage& message, bool awaited);
+  void describe(Request& request, Tag tag, bool untagged);
   /// Copies the message and reports success at once. Returns nothing if it cannot, and it must then be sent as usual.
   [[gnu::noinline, gnu::flatten, gnu::hot]] std::optional<Status> send_buffered(PeerIndex to, Tag tag,
                                                                                 const ConstIoVec& data,
@@ -75,6 +81,7 @@ class MessageSender {
   Completions& completions_;
   Statistics& statistics_;
   const std::uint64_t eager_bytes_;
+  const std::uint64_t whole_bytes_ = std::max<std::uint64_t>(eager_bytes_, kInlineBytes);  ///< The most that leave whole.
   Requests& requests_;
   HeldSends held_;
 };

@@ -39,12 +39,6 @@ Requests::Requests(PeerStates& peer_states, ControlMessages& control_messages, B
 
 void Requests::lift_limit_on_messages() { places_[0] = place_quota(2 * kSlots); }
 
-// An empty inject counts too, since nothing else need hold back a program that does not wait for its sends.
-inline std::size_t Requests::copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited) const {
-  if (quota == kMessageCopies && (unlimited_copies_ || unlimited)) return 0;
-  return BufferPool::cost(std::max<std::size_t>(copy_size, injected ? 1 : 0));
-}
-
 inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) const {
   return copy_cost(quota, request.injected, request.buffer.copy ? request.buffer.size : 0, request.unlimited_copy);
 }
@@ -76,11 +70,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   const bool is_rma = draft.operation != Operation::send;
   const CopyQuota quota = copy_quota_of(draft.operation, draft.buffered);
   const std::size_t cost = copy_cost(quota, draft.injected, copy_size, draft.options.unlimited_copy);
-  Quota& places = places_[is_rma];
-  Quota& copies = copies_[quota];
-  std::uint32_t& pending = peer_state.requests.pending[is_rma];
-  std::uint32_t& copied_bytes = peer_state.requests.copied_bytes[quota];
-  const bool has_room = places.admits(pending, 1) && (cost == 0 || copies.admits(copied_bytes, cost));
+  const bool has_room = places_[is_rma].admits(peer_state.requests.pending[is_rma], 1) &&
+                        (cost == 0 || copies_[quota].admits(peer_state.requests.copied_bytes[quota], cost));
   if (!has_room && draft.ping == Ping::no) [[unlikely]] {
     ++statistics_.posts_backpressured;
     return Errc::try_again;
@@ -93,47 +84,47 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
     slab_.give_back(*request);
     return Errc::out_of_resources;
   }
-  places.take(1);
-  copies.take(cost);
-  ++pending;
-  copied_bytes += cost;
-
-  const SendOptions& options = draft.options;
-  request->operation = draft.operation;
-  request->handed = request->answered = request->untagged = request->adopted = request->owed = false;
-  request->injected = draft.injected;
-  request->copied = draft.copy;
-  request->buffered = draft.buffered;
-  request->awaited = true;
-  request->disowned = request->doubted = false;
-  request->ping = draft.ping;
-  pings_ += draft.ping == Ping::for_restart ? 1 : 0;
-  request->unlimited_copy = options.unlimited_copy;
-  request->quiet = options.quiet;
-  request->fence = options.fence;
-  request->has_data = options.data.has_value();
-  request->data = options.data.value_or(0);
-  request->peer = draft.peer;
-  request->context = options.context;
-  request->counter = options.counter;
-  request->label = options.label;
-  request->moved = request->loans = 0;
-  request->posted_at = completions_.stamp();
-  completions_.note_beginning({false, slot_of(request->id)});
-  if (draft.injected) {
-    request->flush_epoch = injects_.began();
-    request->poster = poster_;
-  }
-  // Once half of a limit is used, the application will soon be waiting for room.
-  const bool unobserved = (draft.injected || options.quiet) && options.counter == nullptr;
-  if (!is_rma && unobserved && places.half_free() && copies.half_free() && !options.fence &&
-      peer_state.requests[Stage::fenced].empty()) {
-    unawaited_.add(*request);
-  }
-  ++posts_;
-  if (!draft.injected && !options.quiet) ++signaled_;
+  take_room(peer_state, is_rma, quota, cost);
   admitted = request;
   return Errc::ok;
+}
+
+// Once half of a limit is used, the application will soon be waiting for room.
+bool Requests::is_awaited(const Draft& draft) const {
+  const bool unobserved = (draft.injected || draft.options.quiet) && draft.options.counter == nullptr;
+  return draft.operation != Operation::send || !unobserved || !places_[0].half_free() ||
+         !copies_[copy_quota_of(draft.operation, draft.buffered)].half_free();
+}
+
+void Requests::enter(const Draft& draft, Request& request, bool awaited) {
+  const SendOptions& options = draft.options;
+  request.operation = draft.operation;
+  request.handed = request.answered = request.untagged = request.adopted = request.owed = false;
+  request.injected = draft.injected;
+  request.copied = draft.copy;
+  request.buffered = draft.buffered;
+  request.awaited = true;
+  request.disowned = request.doubted = false;
+  request.ping = draft.ping;
+  pings_ += draft.ping == Ping::for_restart ? 1 : 0;
+  request.unlimited_copy = options.unlimited_copy;
+  request.quiet = options.quiet;
+  request.fence = options.fence;
+  request.has_data = options.data.has_value();
+  request.data = options.data.value_or(0);
+  request.peer = draft.peer;
+  request.context = options.context;
+  request.counter = options.counter;
+  request.label = options.label;
+  request.moved = request.loans = 0;
+  request.posted_at = completions_.stamp();
+  if (draft.injected) {
+    request.flush_epoch = injects_.began();
+    request.poster = poster_;
+  }
+  if (!awaited) unawaited_.add(request);
+  ++posts_;
+  if (!draft.injected && !options.quiet) ++signaled_;
 }
 
 [[gnu::flatten]] void Requests::start_or_fence(PeerState& peer_state, Request& request) {
@@ -235,6 +226,44 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   leave(peer_state, request);
   complete(request);
   if (peer_state.requests.started == 0 && !peer_state.requests[Stage::fenced].empty()) lift_fence(peer_state);
+}
+
+bool Requests::succeed(PeerState& peer_state, std::uint32_t id) {
+  RequestList& announced = peer_state.requests[Stage::announced];
+  Request* request = announced.front();
+  if (request == nullptr || request->id != id) [[unlikely]] {
+    request = find(peer_state, id);
+    if (request == nullptr || request->stage != Stage::announced) return false;
+  }
+  if (request->loans != 0 || request->counter != nullptr || request == peer_state.streaming || completions_.closing() ||
+      completions_.observed() || !peer_state.requests[Stage::fenced].empty()) [[unlikely]] {
+    return false;
+  }
+  if (request->is_signaled()) {
+    Completion* completion = completions_.enqueue_success(peer_state.peer, Operation::send);
+    if (completion == nullptr) return false;
+    completion->context = request->context;
+    completion->tag = request->tag;
+    completion->size = request->buffer.size;
+    completion->label = request->label;
+    completion->untagged = request->untagged;
+    --signaled_;
+  } else if (request->injected) {
+    injects_.ended(request->flush_epoch, request->poster, {});
+  }
+  announced.remove(*request);
+  --peer_state.requests.started;
+  --peer_state.requests.pending[0];
+  places_[0].give_back(1);
+  if (request->copied || request->buffer.pieces != 0) {
+    const CopyQuota quota = copy_quota_of(Operation::send, request->buffered);
+    const std::size_t cost = copy_cost(quota, *request);
+    peer_state.requests.copied_bytes[quota] -= cost;
+    copies_[quota].give_back(cost);
+    buffers_.release(request->buffer);
+  }
+  slab_.give_back(*request);
+  return true;
 }
 
 // A closing peer refuses messages for up to 10 s before it sends its FIN, and that may be lost. So an event comes with

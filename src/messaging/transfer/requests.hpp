@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 
+#include "base/memory_range.hpp"
 #include "messaging/backpressure/budget.hpp"
 #include "messaging/completions.hpp"
 #include "messaging/memory/buffer_pool.hpp"
@@ -14,6 +15,7 @@
 #include "messaging/transfer/inject_ledger.hpp"
 #include "messaging/transfer/request.hpp"
 #include "messaging/transfer/unawaited_sends.hpp"
+#include "sennit/limits.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
 
@@ -55,9 +57,10 @@ class Requests {
   /// Admits a request, has `describe(request)` fill in what is special to its kind, and starts it.
   template <class Describe>
   Status post(const Draft& draft, Describe describe) {
-    return post(draft, describe, [](PeerState&, Request&) { return false; });
+    return post(draft, describe, [](PeerState&, const Request&, bool) { return false; });
   }
-  /// Posts a message, and first lets `send_now(peer_state, request)` try to send it whole, so that it is never queued.
+  /// Posts a message, and first lets `send_now(peer_state, request, awaited)` try to send it whole, so that it is never
+  /// queued. The request then has only its id and its buffer: the rest is written down while the message travels.
   template <class Describe, class SendNow>
   Status post(const Draft& draft, Describe describe, SendNow send_now) {
     PeerState* peer_state = peer_states_.get(draft.peer);
@@ -67,16 +70,42 @@ class Requests {
       peer_states_.tidy(*peer_state);
       return refusal;
     }
+    const bool unfenced = !draft.options.fence && peer_state->requests[Stage::fenced].empty();
+    const bool awaited = !unfenced || is_awaited(draft);
+    const bool sent = unfenced && send_now(*peer_state, *request, awaited);
+    enter(draft, *request, awaited);
+    completions_.note_beginning({false, slot_of(request->id)});
     describe(*request);
-    posted_bytes_ += request->until;
-    if (!request->fence && peer_state->requests[Stage::fenced].empty() && send_now(*peer_state, *request)) {
-      request->stage = Stage::announced;
-      peer_state->requests[Stage::announced].push_back(*request);
-      ++peer_state->requests.started;
-    } else {
-      start_or_fence(*peer_state, *request);
-    }
+    set_off(*peer_state, *request, sent);
     return {};
+  }
+  /// A shortcut of that, for a draft of a `PlainSend`. It does nothing, and returns false, if anything is unusual or
+  /// half of a limit is used.
+  template <class Describe, class SendNow>
+  bool post_plain(PeerState& peer_state, const Draft& draft, Describe describe, SendNow send_now) {
+    const ConstBytes bytes = draft.pieces[0];
+    if (completions_.closing() || completions_.observed() || halted_ || !barred_.empty() || is_impossible(bytes) ||
+        !peer_state.requests[Stage::fenced].empty() || !places_[0].half_free_with(1)) [[unlikely]] {
+      return false;
+    }
+    std::size_t cost = 0;
+    if (draft.copy) {
+      if (bytes.size() > Limits::inject_bytes) return false;
+      cost = copy_cost(kMessageCopies, draft.injected, bytes.size());
+      if (!copies_[kMessageCopies].half_free_with(cost)) return false;
+    }
+    Request* request = slab_.take();
+    if (request == nullptr) return false;
+    request->buffer = {draft.copy ? nullptr : const_cast<std::byte*>(bytes.data()), draft.copy ? 0 : bytes.size()};
+    if (draft.copy && !buffers_.allocate(request->buffer, bytes.size())) return slab_.give_back(*request), false;
+
+    const bool sent = send_now(request->id, !draft.copy);
+    if (draft.copy) copy_bytes(request->buffer.data, bytes);
+    take_room(peer_state, false, kMessageCopies, cost);
+    enter(draft, *request, !draft.copy);
+    describe(*request);
+    set_off(peer_state, *request, sent);
+    return true;
   }
 
   /// The request that a peer names by `id`, or null unless it is to that peer, has been sent, and has no response yet.
@@ -148,6 +177,9 @@ class Requests {
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
+  /// A shortcut of `answer` for the success of a message that has left whole. It does nothing, and returns false, unless
+  /// the id is of such a one, with nothing unusual about it.
+  bool succeed(PeerState& peer_state, std::uint32_t id);
   /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many `pings` end.
   std::size_t fail_all(PeerState& peer_state, Errc reason);
   /// Whether no part of any pending request to the peer has been given to the transport.
@@ -167,11 +199,35 @@ class Requests {
   void set_poster(ThreadNumber thread) { poster_ = thread; }
 
  private:
-  /// How many bytes of the quota a request takes.
-  std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited = false) const;
+  /// How many bytes of the quota a request takes. An empty inject counts too, since nothing else need hold back a
+  /// program that does not wait for its sends.
+  std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size, bool unlimited = false) const {
+    if (quota == kMessageCopies && (unlimited_copies_ || unlimited)) return 0;
+    return BufferPool::cost(std::max<std::size_t>(copy_size, injected ? 1 : 0));
+  }
+  void take_room(PeerState& peer_state, bool is_rma, CopyQuota quota, std::size_t cost) {
+    places_[is_rma].take(1);
+    copies_[quota].take(cost);
+    ++peer_state.requests.pending[is_rma];
+    peer_state.requests.copied_bytes[quota] += cost;
+  }
+  /// Puts a request that has been entered and described into its first stage. `sent` says that all of it has left.
+  void set_off(PeerState& peer_state, Request& request, bool sent) {
+    posted_bytes_ += request.until;
+    if (!sent) return start_or_fence(peer_state, request);
+    request.moved = request.until;
+    request.handed = true;
+    request.stage = Stage::announced;
+    peer_state.requests[Stage::announced].push_back(request);
+    ++peer_state.requests.started;
+  }
   std::size_t copy_cost(CopyQuota quota, const Request& request) const;
   bool take_buffer(Buffer& buffer, const Draft& draft, std::size_t copy_size);
+  /// Does all that can fail: takes the request's room in the quotas, its slot and its buffer. `enter` must follow.
   Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
+  /// Whether anybody can see the admitted request complete, or will soon be waiting for its room.
+  bool is_awaited(const Draft& draft) const;
+  void enter(const Draft& draft, Request& request, bool awaited);
   [[gnu::noinline]] void start_or_fence(PeerState& peer_state, Request& request);
   void start(PeerState& peer_state, Request& request);
   void leave(PeerState& peer_state, Request& request);

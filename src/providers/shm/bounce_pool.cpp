@@ -59,6 +59,12 @@ std::size_t BouncePool::Lease::place(ConstBytes payload, std::uint64_t frame, St
   return offset;
 }
 
+void BouncePool::Lease::prefetch_next(std::size_t size) const {
+  if (empty() || filled_ + size > kBlockBytes) return;
+  const std::byte* next = pool_.memory_.as<std::byte>() + pool_.offset_of(*held_.back()) + filled_;
+  for (std::size_t at = 0; at < std::min(size, kPrefetchBytes); at += kCacheLine) prefetch_for_write(next + at);
+}
+
 void BouncePool::Lease::release_consumed() {
   if (empty()) return;
   const std::uint64_t consumed = reader_.consumed.load(std::memory_order_acquire);

@@ -84,6 +84,8 @@ class BouncePool::Lease {
   bool shut_out() const { return empty() && !may_acquire(); }
   /// Copies a payload into the pool, for the frame at ring position `frame`, and returns its offset in the pool.
   std::size_t place(ConstBytes payload, std::uint64_t frame, Stores stores);
+  /// Starts to take back from the reader the lines in which a payload of this size would be placed.
+  [[gnu::noinline]] void prefetch_next(std::size_t size) const;
   /// Gives back to the pool the blocks whose frames the reader has consumed. It costs a cache miss if any is held.
   [[gnu::noinline]] void release_consumed();
   std::size_t held_bytes() const { return count_ * kBlockBytes; }

@@ -13,7 +13,7 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 11;
+inline constexpr std::uint16_t kLayoutVersion = 12;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.
@@ -26,6 +26,9 @@ inline constexpr std::size_t kMaxFrameBytes = 4864;
 inline constexpr std::size_t kBlockBytes = 32 << 10;
 inline constexpr std::size_t kBlocks = 64;
 inline constexpr std::size_t kBouncePoolBytes = kBlocks * kBlockBytes;
+
+/// The most pushed messages of a session whose fate their sender may have yet to learn.
+inline constexpr std::uint32_t kPushWindow = 256;
 
 enum class Ending : std::uint32_t {
   none,
@@ -77,6 +80,10 @@ struct Side {
 
   /// The position, in bytes since the session began, up to which this side has read the other's rings.
   alignas(kApart) std::atomic<std::uint64_t> consumed;
+  /// How many pushed messages this side has read. It wraps.
+  std::atomic<std::uint32_t> pushes_read;
+  /// A bit for each of the latest of those, by its number, that is set unless it was placed as it arrived.
+  std::array<std::atomic<std::uint64_t>, kPushWindow / 64> deferred_pushes;
 
   /// The frames that this side writes while few are unread. One that reaches the end goes on at the start.
   alignas(kApart) std::array<std::byte, kSmallRingBytes> small_ring;

@@ -3,7 +3,7 @@
 namespace sennit::shm {
 
 bool PollSet::deactivate(PolledSession& session) {
-  session.want_room(session.writer().stalled());
+  session.want_room(session.await_reader());
   session.set_polling(false);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   session.active_ = has_work(session);

@@ -40,8 +40,8 @@ class PollSet {
     active_.push_back(&session);
     session.active_ = true;
   }
-  /// Allocates room for so many sessions, so that `announce` need not allocate.
-  void reserve(std::size_t sessions) { unconfirmed_.reserve(std::bit_ceil(sessions)); }
+  /// Allocates room for so many sessions, so that `activate` and `announce` need not allocate.
+  void reserve(std::size_t sessions) { active_.reserve(std::bit_ceil(sessions)); unconfirmed_.reserve(std::bit_ceil(sessions)); }
   /// Removes a session that is about to be destroyed. It must not be called from within `poll`.
   void forget(PolledSession& session) {
     if (session.active_) std::erase(active_, &session);
@@ -97,7 +97,7 @@ class PollSet {
   /// its way to the next send.
   static constexpr std::uint32_t kPollsUntilIdle = 3;
 
-  static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable(); }
+  static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable() || session.writer().unconfirmed().has_news(); }
   [[gnu::noinline]] static bool deactivate(PolledSession& session);
   [[gnu::noinline]] void confirm_all();
 

@@ -1,10 +1,12 @@
 // A frame's body is one or more records, each of them a `RecordWord`, the client's header, and then either the payload
-// or a `Reference` to it.
+// or a `Reference` to it. Or else it is one pushed message: `PushedFields`, the payload or a `Reference`, and any prelude.
 #pragma once
 
 #include <cstdint>
 #include <cstring>
 
+#include "providers/shm/delivery_counts.hpp"
+#include "providers/shm/ring.hpp"
 #include "transport/transport.hpp"
 
 namespace sennit::shm {
@@ -45,10 +47,46 @@ class RecordWord {
   std::uint32_t bits_ = 0;
 };
 
+/// What a frame with a pushed message has in place of a `RecordWord`. As one of those, it would have no valid place.
+class PushedWord {
+ public:
+  static constexpr std::size_t kMaxPayload = (1 << 14) - 1;
+
+  PushedWord(std::uint8_t flags, bool bounced, std::size_t payload_size, std::uint8_t latest_deferred)
+      : bits_(flags | kMark | (bounced ? 1 << 9 : 0) | static_cast<std::uint32_t>(payload_size) << 10 |
+              std::uint32_t{latest_deferred} << 24) {}
+  PushedWord() = default;
+
+  bool is_valid() const { return (bits_ & kMark) == kMark; }
+  /// Whether it is valid, and is of a payload of this size that lies in the ring.
+  bool is_inline_with(std::size_t payload_size) const { return (bits_ & 0xffff80) == (kMark | payload_size << 10); }
+  std::uint8_t flags() const { return bits_ & PushedMessage::kFlagBits; }
+  bool bounced() const { return (bits_ >> 9 & 1) != 0; }
+  std::size_t payload_size() const { return bits_ >> 10 & kMaxPayload; }
+  std::uint8_t latest_deferred() const { return bits_ >> 24; }
+
+ private:
+  static constexpr std::uint32_t kMark = 3 << 7;
+
+  std::uint32_t bits_ = 0;
+};
+
+#pragma pack(push, 4)
+/// With the frame's word they take half a cache line.
+struct PushedFields {
+  PushedWord word;
+  std::uint64_t tag, data;
+  std::uint32_t id;
+  std::uint32_t pushes_read;
+};
+#pragma pack(pop)
+
+inline constexpr std::size_t kPushedInOneLine = kCacheLine - kFrameWordBytes - sizeof(PushedFields);
+
 /// Copies a header in steps of 16 bytes, or GCC would use `rep movsq`. It may therefore read and write a little past
 /// `size`.
 inline void copy_header(std::byte* to, const std::byte* from, std::size_t size) {
-  constexpr std::size_t kStep = kPushedHeaderPadding;
+  constexpr std::size_t kStep = 16;
   static_assert(kMaxRecordHeader % kStep == 0);
 #pragma GCC unroll 5
   for (std::size_t at = 0; at < kMaxRecordHeader; at += kStep) {

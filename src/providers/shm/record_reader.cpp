@@ -33,12 +33,13 @@ ConstBytes copied_header(ConstBytes record, RecordWord word, Header& copy) {
 }  // namespace
 
 RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics,
-                           const HandshakeResult& memory)
+                           const HandshakeResult& memory, UnconfirmedPushes& our_pushes)
     : peer_(peer),
       client_(client),
       statistics_(statistics),
       memory_(memory),
-      ring_(*memory.session_memory.as<SessionMemory>(), memory.theirs, memory.ours) {
+      ring_(*memory.session_memory.as<SessionMemory>(), memory.theirs, memory.ours),
+ pushes_read_(memory.our_side()), our_pushes_(our_pushes) {
   for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
     selectors_[size_class] = ProtocolSelector(size_class == kLargestSizeClass);
   }
@@ -57,29 +58,117 @@ void RecordReader::receive(Errc& close_reason) {
     ring_.consume(stalled_frame_size_);
   }
   RingReader::Unwrapped spare;
+  bool any_pushed = false, ends_with_push = false;
   for (std::size_t bytes = 0; bytes < kSliceBytes && close_reason == Errc::ok;) {
     const std::size_t size = ring_.next_size();
-    if (size == 0) return;
+    if (size == 0) break;
     if (size == kChangeOfRing) [[unlikely]] {
+      if (std::exchange(ends_with_push, false)) ring_.consume_passed();
       ring_.change_ring();
       bytes += kRecordWeight;
       continue;
     }
     const ConstBytes frame = ring_.body(size, spare);
-    if (frame.empty()) {
+    const auto word = frame.size() < sizeof(PushedFields) ? PushedWord() : load_once<PushedWord>(frame.data());
+    if (word.is_valid()) {
+      const Reception reception = deliver_pushed(frame, word, close_reason);
+      pushes_read_.add(reception == Reception::deferred);
+      ring_.pass(size);
+      any_pushed = ends_with_push = true;
+      bytes += kRecordWeight + word.payload_size();
+      // The next line is being written, or was last, so a look at it would hold up this message's completion.
+      if (reception == Reception::placed_last) break;
+      continue;
+    }
+    if (frame.empty() || (!our_pushes_.empty() && !our_pushes_.look())) {
       close_reason = Errc::protocol_error;
-      return;
+      break;
     }
     bytes += deliver(frame, close_reason);
     if (unread_.size != 0) [[unlikely]] {
       stalled_frame_size_ = size;
-      return;
+      break;
     }
     ring_.consume(size);
+    ends_with_push = false;
   }
+  // Once for all, since the sender may be polling this line.
+  if (ends_with_push) ring_.consume_passed();
+  if (any_pushed) pushes_read_.publish();
 }
 
-std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
+bool RecordReader::receive_lines(Errc& close_reason) {
+  std::size_t bytes = 0;
+  for (bool goes_on = unread_.size == 0; goes_on && close_reason == Errc::ok;) {
+    const std::size_t size = ring_.next_size() - sizeof(PushedFields);
+    if (size > kPushedInOneLine) break;
+    const std::byte* body = ring_.first_line();
+    const auto word = load_once<PushedWord>(body);
+    ConstBytes payload(body + sizeof(PushedFields), size);
+    if (!word.is_inline_with(size)) {
+      if (!word.is_valid() || !word.bounced() || size != sizeof(Reference)) break;
+      payload = bounced_payload(body, word);
+      if (payload.data() == nullptr) break;
+    }
+    if (!take_count(body, word, close_reason)) break;
+    const Reception reception = hand_over(body, word, payload);
+    pushes_read_.add(reception == Reception::deferred);
+    ring_.pass(kCacheLine - kFrameWordBytes);
+    bytes += kRecordWeight + payload.size();
+    goes_on = bytes < kSliceBytes && reception != Reception::placed_last;
+  }
+  if (bytes == 0) return false;
+  ring_.consume_passed();
+  pushes_read_.publish();
+  return true;
+}
+
+inline ConstBytes RecordReader::bounced_payload(const std::byte* body, PushedWord word) const {
+  const std::size_t offset = load_once<BounceReference>(body + sizeof(PushedFields)).offset;
+  if (offset + word.payload_size() > kBouncePoolBytes) return {};
+  return {memory_.bounce_pool.as<std::byte>() + offset, word.payload_size()};
+}
+
+inline bool RecordReader::take_count(const std::byte* body, PushedWord word, Errc& close_reason) {
+  if (our_pushes_.take({load_once<std::uint32_t>(body + offsetof(PushedFields, pushes_read)), word.latest_deferred()}))
+      [[likely]] {
+    return true;
+  }
+  close_reason = Errc::protocol_error;
+  return false;
+}
+
+inline Reception RecordReader::hand_over(const std::byte* body, PushedWord word, ConstBytes payload) {
+  statistics_.shm_bytes_received += sizeof(PushedFields) + payload.size();
+  return client_.message_arrived(peer_, {load<std::uint64_t>(body + offsetof(PushedFields, tag)),
+                                         load<std::uint64_t>(body + offsetof(PushedFields, data)),
+                                         load<std::uint32_t>(body + offsetof(PushedFields, id)), word.flags(), payload});
+}
+
+inline Reception RecordReader::deliver_pushed(ConstBytes frame, PushedWord word, Errc& close_reason) {
+  const std::size_t end = sizeof(PushedFields) + (word.bounced() ? sizeof(Reference) : word.payload_size());
+  ConstBytes payload;
+  if (end <= frame.size()) payload = word.bounced() ? bounced_payload(frame.data(), word) : frame.first(end).subspan(sizeof(PushedFields));
+  if (payload.data() == nullptr) [[unlikely]] {
+    close_reason = Errc::protocol_error;
+    return Reception::deferred;
+  }
+  if (!take_count(frame.data(), word, close_reason)) return Reception::deferred;
+  if (end != frame.size() && !deliver_prelude(frame.subspan(end), close_reason)) return Reception::deferred;
+  return hand_over(frame.data(), word, payload);
+}
+
+bool RecordReader::deliver_prelude(ConstBytes prelude, Errc& close_reason) {
+  if (prelude.size() > kMaxRecordHeader) close_reason = Errc::protocol_error;
+  if (close_reason != Errc::ok) return false;
+  Header copy;
+  copy_header(copy.data(), prelude.data(), prelude.size());
+  client_.record_arrived(peer_, {copy.data(), prelude.size()}, 0, {});
+  statistics_.shm_bytes_received += prelude.size();
+  return close_reason == Errc::ok;
+}
+
+[[gnu::flatten]] std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
   std::size_t bytes = 0;
   Header copy;
   while (!frame.empty() && close_reason == Errc::ok) {

@@ -20,7 +20,8 @@ namespace sennit::shm {
 
 class RecordReader {
  public:
-  RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory);
+  RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory,
+ UnconfirmedPushes& our_pushes);
 
   bool has_frame() const { return ring_.next_size() != 0 && unread_.size == 0; }
   /// Whether `receive` has asked the sender for a copy since the last call, so that the sender must be notified.
@@ -31,6 +32,10 @@ class RecordReader {
   /// Delivers a bounded number of records, and none once `close_reason` is set. It sets that if the session cannot go
   /// on.
   void receive(Errc& close_reason);
+  /// The short path of `receive`, for pushed messages that take one cache line. Returns false, and does nothing, if the
+  /// next frame is not one.
+  bool receive_lines(Errc& close_reason);
+  CountInFrame count() const { return pushes_read_.for_frame(); }
 
  private:
   /// What is left of a payload that was sent by address.
@@ -40,7 +45,15 @@ class RecordReader {
   };
 
   /// Gives a frame's records to the client. Returns how much that counts towards the bound on one `receive`.
-  std::size_t deliver(ConstBytes frame, Errc& close_reason);
+  [[gnu::noinline]] std::size_t deliver(ConstBytes frame, Errc& close_reason);
+  /// The payload that a pushed message names in the pool. Its `data` is null if it would lie outside.
+  ConstBytes bounced_payload(const std::byte* body, PushedWord word) const;
+  /// Takes the count in a pushed message. Returns whether the session goes on.
+  bool take_count(const std::byte* body, PushedWord word, Errc& close_reason);
+  Reception hand_over(const std::byte* body, PushedWord word, ConstBytes payload);
+  Reception deliver_pushed(ConstBytes frame, PushedWord word, Errc& close_reason);
+  /// Returns whether the session goes on.
+  [[gnu::noinline]] bool deliver_prelude(ConstBytes prelude, Errc& close_reason);
   [[gnu::noinline]] void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason);
   void read_from_sender(Errc& close_reason);
   void ask_for_copy();
@@ -55,6 +68,8 @@ class RecordReader {
   Statistics& statistics_;
   const HandshakeResult& memory_;
   RingReader ring_;
+  PushesRead pushes_read_;
+  UnconfirmedPushes& our_pushes_;
   Unread unread_;
   /// The size of the frame whose payload `unread_` has yet to be read. The frame is consumed when that is done.
   std::size_t stalled_frame_size_ = 0;

@@ -6,6 +6,7 @@
 #include "base/assert.hpp"
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
+#include "base/copy_few.hpp"
 #include "providers/shm/protocol_selector.hpp"
 
 namespace sennit::shm {
@@ -24,6 +25,17 @@ constexpr std::size_t kFramesAtOnce = 32;
 constexpr std::size_t kMaxSingleCopy = 1 << 20;
 static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
 static_assert(kLeastStreamed <= kLeastSingleCopy, "the reader needs the time of every copy that it could have saved");
+static_assert(kLeastSingleCopy <= PushedWord::kMaxPayload);
+
+// Field by field, since a copy of the whole would have to wait for the stores that made it.
+void write_pushed_fields(std::byte* body, const PushedMessage& message, bool bounced, CountInFrame count) {
+  store(body, PushedWord(message.flags, bounced, message.payload.size(), count.latest_deferred));
+  store(body + offsetof(PushedFields, tag), message.tag);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  store(body + offsetof(PushedFields, data), message.data);
+  store(body + offsetof(PushedFields, id), message.id);
+  store(body + offsetof(PushedFields, pushes_read), count.pushes_read);
+}
 
 }  // namespace
 
@@ -35,9 +47,12 @@ RecordWriter::RecordWriter(PeerIndex peer, const Shared& shared, SessionMemory& 
       draft_(shared.draft),
       theirs_(memory.sides[theirs]),
       ring_(memory, ours, theirs, shared.high_fan_in),
+      unconfirmed_(peer, shared.client, theirs_, shared.clock),
       lease_(shared.bounce_pool, theirs_) {}
 
-bool RecordWriter::send(const Errc& close_reason) {
+bool RecordWriter::send(Errc& close_reason) {
+  // A caller that only posts makes no poll in which the window could open.
+  if (unconfirmed_.is_full() && close_reason == Errc::ok && !unconfirmed_.look()) close_reason = Errc::protocol_error;
   if (stalled()) ring_.look_at_reader();
   blocked_ = false;
   for (std::size_t frames = 0; frames < kFramesAtOnce; ++frames) {
@@ -57,7 +72,10 @@ bool RecordWriter::send(const Errc& close_reason) {
       size += word.size();
       full = size >= kFullFrame || word.place() != Place::ring;
     }
-    if (size != 0) ring_.publish(draft_, size);
+    if (size != 0) {
+      ring_.publish(draft_, size);
+      unconfirmed_.await();  // This may be a flush, or a close.
+    }
     if (full) continue;
     blocked_ = room == 0 && client_.backlog(peer_).bytes != 0;
     if (blocked_ && has_room) gate_.bounce_pool_ran_out();
@@ -66,37 +84,46 @@ bool RecordWriter::send(const Errc& close_reason) {
   return true;
 }
 
-bool RecordWriter::send_now(const PushedRecords& records) {
-  if (stalled() || !ring_.has_room()) return false;
-  const ConstBytes payload = records.payload;
-  if (payload.size() > kSmallPayload && (payload.size() > kMaxRingPayload || !lease_.shut_out()))
-    return send_now_through_pool(records);
-  std::byte* rest = draft_headers(records, Place::ring);
-  if (!payload.empty()) std::memcpy(rest, payload.data(), payload.size());
-  ring_.publish(draft_, static_cast<std::size_t>(rest - draft_.body()) + payload.size());
+bool RecordWriter::send_now(const PushedMessage& message, const PushTerms& terms, CountInFrame count) {
+  if (stalled() || !ring_.has_room() || !unconfirmed_.has_room()) [[unlikely]] {
+    return false;
+  }
+  const ConstBytes payload = message.payload;
+  if (payload.size() <= kPushedInOneLine && terms.prelude.empty()) [[likely]] {
+    ring_.publish_line(sizeof(PushedFields) + payload.size(), [&](std::byte* body) {
+      write_pushed_fields(body, message, false, count);
+      copy_few<kPushedInOneLine>(body + sizeof(PushedFields), payload);
+    });
+  } else if (!push_lines(message, terms.prelude, count)) {
+    return false;
+  }
+  unconfirmed_.add(message.id, terms.awaited);
+  statistics_.shm_bytes_sent += sizeof(PushedFields) + payload.size() + terms.prelude.size();
   return true;
 }
 
-bool RecordWriter::send_now_through_pool(const PushedRecords& records) {
-  if (records.payload.size() >= kLeastSingleCopy || !lease_.has_room()) return false;
-  std::byte* rest = draft_headers(records, Place::bounce_pool);
-  store(rest, copy_to_pool(records.payload));
-  ring_.publish(draft_, static_cast<std::size_t>(rest - draft_.body()) + sizeof(Reference));
+bool RecordWriter::push_lines(const PushedMessage& message, ConstBytes prelude, CountInFrame count) {
+  const ConstBytes payload = message.payload;
+  const bool bounced = payload.size() > kSmallPayload && (payload.size() > kMaxRingPayload || !lease_.shut_out());
+  if (bounced && (payload.size() >= kLeastSingleCopy || !lease_.has_room())) return false;
+  const auto write_fields = [&](std::byte* body) { write_pushed_fields(body, message, bounced, count); };
+  const BounceReference reference = bounced ? copy_to_pool(payload) : BounceReference{};
+  const ConstBytes rest = bounced ? bytes_of(reference) : payload;
+  last_bounced_bytes_ = bounced ? payload.size() : 0;
+  // A draft could be read back only once the stores before it had reached their lines, which are the peer's.
+  if (prelude.empty() && bounced) {
+    ring_.publish_line(sizeof(PushedFields) + sizeof reference, [&](std::byte* body) {
+      write_fields(body);
+      store(body + sizeof(PushedFields), reference);
+    });
+    return true;
+  }
+  if (prelude.empty() && ring_.publish_long<sizeof(PushedFields)>(payload, write_fields)) return true;
+  write_fields(draft_.body());
+  std::byte* at = std::copy_n(rest.data(), rest.size(), draft_.body() + sizeof(PushedFields));
+  at = std::copy_n(prelude.data(), prelude.size(), at);
+  ring_.publish(draft_, static_cast<std::size_t>(at - draft_.body()));
   return true;
-}
-
-// Returns where the payload, or its reference, belongs.
-[[gnu::always_inline]] inline std::byte* RecordWriter::draft_headers(const PushedRecords& records, Place place) {
-  std::byte* at = draft_.body();
-  const auto draft = [&at](ConstBytes header, Place payload_place, std::size_t payload_size) {
-    store(at, RecordWord(header.size(), payload_place, payload_size));
-    copy_header(at + sizeof(RecordWord), header.data(), header.size());
-    at += sizeof(RecordWord) + header.size();
-  };
-  statistics_.shm_bytes_sent += records.first_header.size() + records.header.size() + records.payload.size();
-  if (!records.first_header.empty()) draft(records.first_header, Place::ring, 0);
-  draft(records.header, place, records.payload.size());
-  return at;
 }
 
 // Blocks that we hold will come back, and are worth waiting for. If other sessions hold them all, they may not.

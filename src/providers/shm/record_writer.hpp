@@ -27,18 +27,25 @@ class RecordWriter {
     BouncePool& bounce_pool;
     FrameDraft& draft;
     const bool& high_fan_in;  ///< Whether the endpoint has too many sessions to keep a large ring for each.
+    const Time& clock;        ///< The time of the endpoint's latest poll.
   };
 
   RecordWriter(PeerIndex peer, const Shared& shared, SessionMemory& memory, std::size_t ours, std::size_t theirs);
 
   /// Sends a bounded number of records, and none once `close_reason` is set. Returns whether more could be sent at
   /// once.
-  bool send(const Errc& close_reason);
-  /// Writes one frame with these records, unless it would have to wait for room or might use a single copy.
-  bool send_now(const PushedRecords& records);
+  bool send(Errc& close_reason);
+  /// Writes one frame with the message and our count, unless it would have to wait for room or might use a single copy.
+  bool send_now(const PushedMessage& message, const PushTerms& terms, CountInFrame count);
+  UnconfirmedPushes& unconfirmed() { return unconfirmed_; }
   /// Prepares the ring for a write. Call it when something has come from the peer, since we will probably reply or
   /// acknowledge.
   void expect_reply() { ring_.expect_reply(); }
+  /// Prepares the pool for another push like the last. Call it as soon as something has come from the peer, whose
+  /// processor has fetched those lines too, in its eagerness.
+  void expect_bounced_reply() {
+    if (last_bounced_bytes_ != 0) lease_.prefetch_next(std::exchange(last_bounced_bytes_, 0));
+  }
   /// Whether we are waiting for the reader: to make room for records, or to read payloads from our memory.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
   /// Whether we were waiting for the reader and it has moved since, so that it is worth calling `send` again.
@@ -62,7 +69,10 @@ class RecordWriter {
   void lose(std::uint64_t token);
   /// Whether the peer's core has a large transfer of ours to copy just now.
   bool peer_has_bulk_to_read() { return bulk_unread() && bulk_still_unread(); }
-  void release_consumed_blocks() { lease_.release_consumed(); }
+  /// It leaves the reader's line alone if only the block of an unconfirmed push could come back.
+  void release_consumed_blocks() {
+    if (unconfirmed_.empty() || lease_.held_bytes() > kBlockBytes) lease_.release_consumed();
+  }
 
   /// Gives all lent payloads back to the client. Call it only once the peer has been told that the session is over, and
   /// so trusts nothing more that it reads from our memory.
@@ -84,8 +94,7 @@ class RecordWriter {
   [[gnu::noinline]] bool bulk_still_unread();
   std::size_t payload_room();
   RecordWord write_record(std::byte* at, const OutRecord& record, std::size_t room, std::uint32_t single_copy_classes);
-  [[gnu::noinline]] bool send_now_through_pool(const PushedRecords& records);
-  std::byte* draft_headers(const PushedRecords& records, Place place);
+  [[gnu::noinline]] bool push_lines(const PushedMessage& message, ConstBytes prelude, CountInFrame count);
   BounceReference copy_to_pool(ConstBytes payload);
   [[gnu::noinline]] void release_loans_before(std::uint64_t position);
 
@@ -95,8 +104,10 @@ class RecordWriter {
   FrameDraft& draft_;
   const Side& theirs_;
   RingWriter ring_;
+  UnconfirmedPushes unconfirmed_;
   BouncePool::Lease lease_;
   bool blocked_ = false;
+  std::size_t last_bounced_bytes_ = 0;  ///< The size of the last push that went through the pool, until a reply comes.
   std::uint32_t copies_made_ = 0;
   std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
   SingleCopyGate gate_;

@@ -4,8 +4,7 @@
 
 namespace sennit::shm {
 
-bool RingWriter::publish_or_leave_small_ring(const FrameDraft& draft, std::size_t body_size) {
-  const std::size_t bytes = frame_bytes(body_size);
+bool RingWriter::keeps_small_ring(std::size_t bytes) {
   const auto leaves_a_line = [&](std::uint64_t taken) { return taken + bytes < kSmallRingBytes; };
   if (!leaves_a_line(position() - known_consumed_)) look_at_reader();
   if (!leaves_a_line(thrifty_ ? 0 : cursor_.offset()) || !leaves_a_line(position() - known_consumed_)) {
@@ -13,9 +12,13 @@ bool RingWriter::publish_or_leave_small_ring(const FrameDraft& draft, std::size_
     holds_large_ring_ = true;
     return false;
   }
+  return true;
+}
+
+void RingWriter::publish_in_small_ring(const FrameDraft& draft, std::size_t body_size) {
+  const std::size_t bytes = frame_bytes(body_size);
   const RingCursor frame = cursor_;
-  cursor_.pass(body_size);
-  if (std::exchange(inside_small_frame_[cursor_.line()], false)) cursor_.word().store(0, std::memory_order_relaxed);
+  pass(body_size);
   for (std::size_t at = kCacheLine; at < bytes; at += kCacheLine) {
     const std::size_t offset = (frame.offset() + at) % kSmallRingBytes;
     std::memcpy(frame.ring() + offset, draft.bytes.data() + at, kCacheLine);
@@ -23,14 +26,12 @@ bool RingWriter::publish_or_leave_small_ring(const FrameDraft& draft, std::size_
   }
   std::memcpy(frame.body(), draft.bytes.data() + kFrameWordBytes, kCacheLine - kFrameWordBytes);
   frame.word().store(frame.word_for(body_size), std::memory_order_release);
-  return true;
 }
 
 void RingWriter::change_ring() {
   RingCursor on_return = cursor_;
   on_return.pass(0);
-  bool& stale = cursor_.in_small_ring() ? inside_small_frame_[on_return.line()] : inside_frame_[on_return.line()];
-  if (std::exchange(stale, false)) on_return.word().store(0, std::memory_order_relaxed);
+  clear_if_stale(on_return);
   cursor_.word().store(cursor_.word_for(kChangeOfRing), std::memory_order_release);
   cursor_.change_ring();
 }

@@ -127,16 +127,11 @@ class RingWriter {
   /// in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
-    if (cursor_.in_small_ring() && publish_or_leave_small_ring(draft, body_size)) return;
+    if (cursor_.in_small_ring() && keeps_small_ring(frame_bytes(body_size))) return publish_in_small_ring(draft, body_size);
     const RingCursor frame = cursor_;
-    cursor_.pass(body_size);
+    pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;
-    const bool streaming = ++frames_unanswered_ > kLongestReply;
-    if (streaming) prefetch_next_lines();
-    if (streaming || kFrameWordBytes + body_size > kCacheLine) prefetch_for_write(start + kPrefetchAhead);
-    // Old bytes where the next frame will start could pass for its word.
-    if (inside_frame_[cursor_.line()]) cursor_.word().store(0, std::memory_order_relaxed);
-    inside_frame_[cursor_.line()] = false;
+    prefetch_for_write(start + kPrefetchAhead);
     for (std::size_t at = kCacheLine; at < kFrameWordBytes + body_size; at += kCacheLine) {
       prefetch_for_write(start + at + kPrefetchAhead);
       std::memcpy(start + at, draft.bytes.data() + at, kCacheLine);
@@ -144,6 +139,41 @@ class RingWriter {
     }
     std::memcpy(frame.body(), draft.bytes.data() + kFrameWordBytes, kCacheLine - kFrameWordBytes);
     frame.word().store(frame.word_for(body_size), std::memory_order_release);
+  }
+  /// Publishes a frame of one cache line, whose body `fill(body)` writes in place, by a few stores in a row.
+  template <class Fill>
+  void publish_line(std::size_t body_size, Fill fill) {
+    SENNIT_ASSERT(body_size != 0 && frame_bytes(body_size) == kCacheLine);
+    if (cursor_.in_small_ring()) keeps_small_ring(kCacheLine);
+    std::byte* body = cursor_.body();
+    const auto word = cursor_.word();
+    const std::uint32_t announcement = cursor_.word_for(body_size);
+    pass(kCacheLine - kFrameWordBytes);
+    fill(body);
+    word.store(announcement, std::memory_order_release);
+  }
+  /// Publishes a longer frame with no draft, or returns false if the stream is in the small ring. `fill(body)` writes
+  /// the first `kHeadBytes` of its body, and `rest` follows them.
+  template <std::size_t kHeadBytes, class Fill>
+  bool publish_long(ConstBytes rest, Fill fill) {
+    constexpr std::size_t kInFirstLine = kCacheLine - kFrameWordBytes - kHeadBytes;
+    SENNIT_ASSERT(rest.size() > kInFirstLine && kHeadBytes + rest.size() <= kMaxFrameBody);
+    const std::size_t body_size = kHeadBytes + rest.size(), lines = frame_bytes(body_size) / kCacheLine;
+    if (cursor_.in_small_ring()) return false;
+    std::byte* body = cursor_.body();
+    const auto word = cursor_.word();
+    const std::uint32_t announcement = cursor_.word_for(body_size);
+    const std::size_t line = cursor_.line();
+    std::memcpy(body + kHeadBytes + kInFirstLine, rest.data() + kInFirstLine, rest.size() - kInFirstLine);
+    pass(body_size);
+    fill(body);
+    std::memcpy(body + kHeadBytes, rest.data(), kInFirstLine);
+    word.store(announcement, std::memory_order_release);
+    for (std::size_t at = 1; at < lines; ++at) {
+      inside_frame_[line + at] = true;
+      prefetch_for_write(body + at * kCacheLine + kPrefetchAhead);
+    }
+    return true;
   }
 
   bool holds_large_ring() const { return holds_large_ring_; }
@@ -167,8 +197,26 @@ class RingWriter {
       prefetch_for_write(cursor_.body() + line * kCacheLine);
   }
   bool fits() const { return position() - known_consumed_ <= kLargeRingBytes - kMaxFrameBytes; }
-  /// Publishes the frame in the small ring, or else moves the stream to the large one and returns false.
-  [[gnu::noinline]] bool publish_or_leave_small_ring(const FrameDraft& draft, std::size_t body_size);
+  /// Moves the cursor past a frame that is about to be written.
+  void pass(std::size_t body_size) {
+    cursor_.pass(body_size);
+    if (++frames_unanswered_ > kLongestReply && !cursor_.in_small_ring()) {
+      prefetch_next_lines();
+      prefetch_for_write(cursor_.body() + kPrefetchAhead);
+    }
+    clear_if_stale(cursor_);
+  }
+  /// Old bytes where the next frame will start could pass for its word.
+  void clear_if_stale(const RingCursor& next) {
+    bool& stale = next.in_small_ring() ? inside_small_frame_[next.line()] : inside_frame_[next.line()];
+    if (stale) [[unlikely]] {
+      next.word().store(0, std::memory_order_relaxed);
+      stale = false;
+    }
+  }
+  /// Whether a frame of so many bytes goes into the small ring. If not, it moves the stream to the large one.
+  [[gnu::noinline]] bool keeps_small_ring(std::size_t bytes);
+  [[gnu::noinline]] void publish_in_small_ring(const FrameDraft& draft, std::size_t body_size);
   void change_ring();
 
   RingCursor cursor_;
@@ -195,6 +243,8 @@ class RingReader {
 
   /// The size of the next frame's body, or `kChangeOfRing`, or 0 if there is nothing yet.
   std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
+  /// The start of the next frame's body, which is whole up to the end of its cache line.
+  const std::byte* first_line() const { return cursor_.body(); }
   /// The next frame's body, which is copied to `spare` if it wraps. It is empty if no frame here can have that size.
   ConstBytes body(std::size_t size, Unwrapped& spare) const {
     const std::size_t end = kFrameWordBytes + size;
@@ -212,9 +262,12 @@ class RingReader {
   }
   /// Moves past the current frame, which gives its room, and the bounce blocks that it named, back to the writer.
   void consume(std::size_t body_size) {
-    cursor_.pass(body_size);
-    consumed_.store(cursor_.position(), std::memory_order_release);
+    pass(body_size);
+    consume_passed();
   }
+  /// The same in two steps, so that many frames can share the second.
+  void pass(std::size_t body_size) { cursor_.pass(body_size); }
+  void consume_passed() { consumed_.store(cursor_.position(), std::memory_order_release); }
 
  private:
   [[gnu::noinline]] ConstBytes unwrap(std::size_t size, Unwrapped& spare) const;

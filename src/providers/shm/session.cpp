@@ -9,8 +9,8 @@ Session::Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Sha
       ours_(memory_.our_side()),
       theirs_(memory_.their_side()),
       bitmap_(*memory_.bitmap.as<DoorbellBitmap>()),
-      reader_(peer, shared.client, shared.statistics, memory_),
-      writer_(peer, shared, *memory_.session_memory.as<SessionMemory>(), memory_.ours, memory_.theirs) {
+      writer_(peer, shared, *memory_.session_memory.as<SessionMemory>(), memory_.ours, memory_.theirs),
+      reader_(peer, shared.client, shared.statistics, memory_, writer_.unconfirmed()) {
   ours_.flag.store(number(peer) % DoorbellBitmap::kFlags);
 }
 

@@ -24,7 +24,22 @@ class Session {
   void doubt_memory() { ours_.memory_in_doubt.store(1); }
   /// Writes a bounded number of the client's records. Returns whether more could be sent at once.
   bool send() { return writer_.send(close_reason_); }
+  bool send_now(const PushedMessage& message, const PushTerms& terms) {
+    return close_reason_ == Errc::ok && writer_.send_now(message, terms, reader_.count());
+  }
+  /// Whether the peer's next read concerns us, so that it must notify us if we stop polling. Call it only then.
+  bool await_reader() {
+    writer_.unconfirmed().await();
+    return writer_.stalled() || !writer_.unconfirmed().empty();
+  }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
+  /// The short path of `receive`. Returns false if it does not apply.
+  bool receive_lines() { return !has_notice() && !writer_.stalled() && (reader_.receive_lines(close_reason_) || (!reader_.has_frame() && take_count())); }
+  /// Call when traffic has paused.
+  void use_pause() {
+    if (close_reason_ == Errc::ok && !writer_.unconfirmed().take_kept()) close_reason_ = Errc::protocol_error;
+    writer_.release_consumed_blocks();
+  }
   /// Gives the client a bounded number of records, and answers probes.
   void receive() {
     if (has_notice()) [[unlikely]] {
@@ -32,6 +47,7 @@ class Session {
     }
     reader_.set_sender_busy(writer_.peer_has_bulk_to_read());
     reader_.receive(close_reason_);
+    take_count();
     if (reader_.take_copy_request()) [[unlikely]] {
       notify();
     }
@@ -94,6 +110,12 @@ class Session {
  private:
   static constexpr std::uint32_t kAckWaitsPerNotice = 16;
 
+  /// Returns whether the peer's line had a new count.
+  bool take_count() {
+    if (!writer_.unconfirmed().has_news() || close_reason_ != Errc::ok) return false;
+    if (!writer_.unconfirmed().look()) close_reason_ = Errc::protocol_error;
+    return true;
+  }
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   [[gnu::noinline]] void take_notice();
   void post_notice();
@@ -112,8 +134,8 @@ class Session {
   std::uint32_t ack_waits_ = 0;
   std::uint32_t peer_ack_waits_ = 0;
   Errc close_reason_ = Errc::ok;
-  RecordReader reader_;
   RecordWriter writer_;
+  RecordReader reader_;
   Time probed_at_{};
   Time unanswered_since_{};  ///< When the first probe was sent that followed the last answer.
   /// The value of our count of notices when the last probe was sent. The probe is answered once the peer echoes it.

@@ -104,17 +104,17 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     noted_.push_back(peer);
   }
   // A post sends what is held for other peers too, so it is left to `transmit` if there is any.
-  [[gnu::flatten, gnu::hot]] bool send_now(PeerIndex peer, const PushedRecords& records) override {
-    Record* record = records_.find(peer);
+  [[gnu::flatten, gnu::hot]] bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override {
+    Record* record = latest_record(peer);
     if (record == nullptr || !record->session || noted_.size() != (record->noted ? 1 : 0) || closing_) [[unlikely]] {
       return false;
     }
     PolledSession& session = *record->session;
-    if (session.close_reason() != Errc::ok || !liveness_.watching(peer) || !session.writer().send_now(records))
-        [[unlikely]] {
+    if (!liveness_.watching(peer) || !session.send_now(message, terms)) [[unlikely]] {
       return false;
     }
     announce_write(session);
+    poll_set_.activate(session);  // For the count, which raises no flag.
     record->noted = false;
     noted_.clear();
     deferral_over_ = false;
@@ -157,10 +157,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     note(peer);
   }
 
-  bool receive(Time now) override {
+  [[gnu::hot]] bool receive(Time now) override {
     const bool slept = doorbell_.end_sleep();
     if (doorbell_.any_flag()) activate_flagged();
     hold_.polled(now);
+    polled_at_ = now;
     bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); },
                               [this](PolledSession& session) { traffic_paused(session); });
     if (now - std::exchange(last_look_, now) >= peer_timeout_) [[unlikely]] {
@@ -344,7 +345,25 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   // Receiving.
 
-  [[gnu::noinline, gnu::flatten, gnu::hot]] void take_in(PolledSession& session, Time now) {
+  [[gnu::flatten, gnu::hot]] void take_in(PolledSession& session, Time now) {
+    session.writer().expect_bounced_reply();
+    if (now >= latest_record(session.peer())->next_proof || has_been_paused() || !session.receive_lines()) [[unlikely]] {
+      return take_in_anything(session, now);
+    }
+    session.writer().expect_reply();
+    poll_set_.announce(session);
+    if (session.close_reason() != Errc::ok) [[unlikely]] {
+      note(session.peer());
+    }
+  }
+
+  /// As `records_.find`, and quicker for the same peer as last time.
+  Record* latest_record(PeerIndex peer) {
+    if (peer != latest_.first || latest_.second == nullptr) latest_ = {peer, records_.find(peer)};
+    return latest_.second;
+  }
+
+  [[gnu::noinline, gnu::flatten, gnu::hot]] void take_in_anything(PolledSession& session, Time now) {
     const bool was_stalled = session.writer().stalled();
     // Room in the ring proves nothing: the peer may have made it long before we looked.
     const bool proves_life = session.has_news();
@@ -362,8 +381,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   // Frames bear no time. They are older than the peer timeout (P5) only if we have been paused, which may have happened
   // since this pass began. Then those of a peer that has crashed are left unread.
+  bool has_been_paused() const { return coarse_now() - last_look_ >= peer_timeout_; }
+
   void read_from(Session& session) {
-    if (coarse_now() - last_look_ >= peer_timeout_) [[unlikely]] {
+    if (has_been_paused()) [[unlikely]] {
       refuse_if_crashed(session);
     }
     session.receive();
@@ -386,7 +407,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   [[gnu::noinline]] void traffic_paused(PolledSession& session) {
-    session.writer().release_consumed_blocks();
+    session.use_pause();
+    if (session.close_reason() != Errc::ok) note(session.peer());
+    if (!session.writer().unconfirmed().empty()) return;  // No record is needed for those.
     const CallerState caller = shared_.client.caller_state();
     if (caller.receives == 0 && caller.awaited_sends != 0) session.waiting_for_ack();
   }
@@ -467,6 +490,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   void end_session(PeerIndex peer, Errc reason) {
     Record& record = records_[peer];
+    // What the peer had received before it went is delivered. A client that aborts has made up its own mind.
+    if (record.session && record.abort_reason == Errc::ok && reason != Errc::protocol_error)
+      (void)record.session->writer().unconfirmed().look();
     // Such a peer has not failed, and whoever ends our own epoch will say who has.
     record.left_epoch = reason == Errc::revoked && record.session;
     if (record.left_epoch) {
@@ -626,9 +652,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Liveness liveness_;
   FrameDraft draft_;
   bool high_fan_in_ = false;
-  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_};
+  Time polled_at_{};  ///< When the present poll began, or else the last.
+  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_, polled_at_};
 
   PerPeer<Record> records_;
+  std::pair<PeerIndex, Record*> latest_;
   /// Sessions that have ended, kept because their peers may be paused in the middle of reading our bounce blocks.
   std::vector<std::unique_ptr<PolledSession>> retired_;
   std::vector<PeerIndex> noted_;

@@ -40,6 +40,10 @@ class Application final : public TransportClient, messaging::Sink {
   bool next_record(PeerIndex peer, std::size_t room, OutRecord& record) override;
   void released(std::uint64_t loan) override;
   void record_arrived(PeerIndex peer, ConstBytes header, std::size_t size, ConstBytes first) override;
+  Reception message_arrived(PeerIndex peer, const PushedMessage& message) override {
+    return messenger_.message_arrived(peer, message);
+  }
+  void delivered(PeerIndex peer, std::uint32_t id) override { messenger_.delivered(peer, id); }
   Landing landing(PeerIndex peer) override { return messenger_.landing(peer); }
   void landed(PeerIndex peer, std::size_t size) override { messenger_.landed(peer, size); }
   void payload_lost(PeerIndex peer) override { messenger_.payload_lost(peer); }
