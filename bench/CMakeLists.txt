@@ -19,6 +19,9 @@ target_link_libraries(computing-target PRIVATE fmt::fmt CLI11::CLI11 Sennit::sen
 add_executable(dense-machine dense_machine.cpp)
 target_link_libraries(dense-machine PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 
+add_executable(finding-cost finding_cost.cpp)
+target_link_libraries(finding-cost PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
+
 add_executable(hub-cost hub_cost.cpp)
 target_link_libraries(hub-cost PRIVATE fmt::fmt CLI11::CLI11 Sennit::sennit)
 

@@ -106,7 +106,8 @@ void Messenger::apply(const EndpointOptions& options) {
 }
 
 template <PlainSend kForm>
-[[gnu::flatten, gnu::hot]] bool Messenger::send_plain(PeerIndex to, Tag tag, ConstBytes data, const SendOptions& options) {
+[[gnu::flatten, gnu::hot]] bool Messenger::send_plain(PeerIndex to, Tag tag, ConstBytes data,
+                                                      const SendOptions& options) {
   PeerState* peer_state = parts_->peer_states.find_expanded(to);
   return peer_state != nullptr && parts_->sender.send_plain<kForm>(*peer_state, tag, data, options);
 }
@@ -115,7 +116,8 @@ template bool Messenger::send_plain<PlainSend::signaled>(PeerIndex, Tag, ConstBy
 template bool Messenger::send_plain<PlainSend::quiet_copy>(PeerIndex, Tag, ConstBytes, const SendOptions&);
 template bool Messenger::send_plain<PlainSend::inject>(PeerIndex, Tag, ConstBytes, const SendOptions&);
 
-[[gnu::flatten, gnu::hot]] bool Messenger::receive_plain(PeerIndex from, Tag tag, Bytes buffer, const ReceiveOptions& options) {
+[[gnu::flatten, gnu::hot]] bool Messenger::receive_plain(PeerIndex from, Tag tag, Bytes buffer,
+                                                         const ReceiveOptions& options) {
   PeerState* peer_state = parts_->peer_states.find_expanded(from);
   return peer_state != nullptr && parts_->matcher.receive_plain(*peer_state, tag, buffer, options);
 }

@@ -53,9 +53,9 @@ class Messenger final : public TransportClient {
   Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
               Posting posting = Posting::normal);
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
-  /// Shortcuts of those two, for a tagged message in one piece and a peer that is busy. Each does exactly what the other
-  /// would, or else does nothing and returns false. Neither throws. Of a receive's options they read only `context`,
-  /// `ignore`, `label` and `outlasts_closing`.
+  /// Shortcuts of those two, for a tagged message in one piece and a peer that is busy. Each does exactly what the
+  /// other would, or else does nothing and returns false. Neither throws. Of a receive's options they read only
+  /// `context`, `ignore`, `label` and `outlasts_closing`.
   template <PlainSend kForm>
   bool send_plain(PeerIndex to, Tag tag, ConstBytes data, const SendOptions& options);
   bool receive_plain(PeerIndex from, Tag tag, Bytes buffer, const ReceiveOptions& options);

@@ -263,7 +263,8 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
   switch (header.take<ControlMessageKind>()) {
     case ControlMessageKind::done: {
       const auto control_message = header.take<Done>();
-      return header.ok() && (mechanisms_.requests.succeed(peer_state_, control_message.id) || take_answer(control_message.id, {}));
+      return header.ok() &&
+             (mechanisms_.requests.succeed(peer_state_, control_message.id) || take_answer(control_message.id, {}));
     }
     case ControlMessageKind::failed: {
       const auto control_message = header.take<Failed>();

@@ -142,7 +142,9 @@ class TransportClient {
   /// header may be malformed, but does not change during the call; `first` may, if the peer is hostile.
   virtual void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) = 0;
   /// Called when a pushed message has arrived. Its payload may change during the call, if the peer is hostile.
-  virtual Reception message_arrived(PeerIndex /*peer*/, const PushedMessage& /*message*/) { return Reception::deferred; }
+  virtual Reception message_arrived(PeerIndex /*peer*/, const PushedMessage& /*message*/) {
+    return Reception::deferred;
+  }
   /// Called once for each pushed message that the peer's client has placed, in their order. For one that is awaited,
   /// that is before anything that the peer has sent since.
   virtual void delivered(PeerIndex /*peer*/, std::uint32_t /*id*/) {}
@@ -190,7 +192,9 @@ class TransportNotes {
   /// In place of `request_send`, and only from a post. Either sends the message in an open session whose peer is
   /// watched, so that no `transmit` is needed, or does nothing and returns false. It neither calls the client nor
   /// throws.
-  virtual bool send_now(PeerIndex /*peer*/, const PushedMessage& /*message*/, const PushTerms& /*terms*/) { return false; }
+  virtual bool send_now(PeerIndex /*peer*/, const PushedMessage& /*message*/, const PushTerms& /*terms*/) {
+    return false;
+  }
   /// Open a session if need be, and end it if the peer falls silent while `waiting_on` holds.
   /// `request_send` implies this.
   virtual void watch(PeerIndex peer) = 0;

@@ -46,9 +46,11 @@ class Party final : TransportNotes {
         theirs_(memory.views[side].their_side()),
         large_ring_(memory.session().large_rings[side]),
         high_fan_in_(side == 0),
-        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft, high_fan_in_, clock_},
-                memory.session(), side, 1 - side),
- reader_(kPeer, application_, application_.statistics(), memory.views[side], writer_.unconfirmed()) {
+        writer_(
+            kPeer,
+            {application_, application_.statistics(), memory.bounce_pools[side], memory.draft, high_fan_in_, clock_},
+            memory.session(), side, 1 - side),
+        reader_(kPeer, application_, application_.statistics(), memory.views[side], writer_.unconfirmed()) {
     application_.attach(*this);
   }
 

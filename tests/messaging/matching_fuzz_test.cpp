@@ -119,7 +119,12 @@ class Run {
     const auto pieces = split(ConstBytes(sent.data));
     const SendOptions options{
         .context = context(index), .data = index, .untagged = sent.untagged, .copy = random_.chance(0.1)};
-    if (!with_scarce_memory([&] { return world_[from]->send(to, sent.tag, pieces, options); }).ok()) sent_.pop_back();
+    const bool is_plain = index % 2 == 0 && pieces.size() == 1 && !options.untagged && !options.copy;
+    const Status status = with_scarce_memory([&]() -> Status {
+      if (is_plain && world_[from]->send_plain<PlainSend::signaled>(to, sent.tag, pieces[0], options)) return {};
+      return world_[from]->send(to, sent.tag, pieces, options);
+    });
+    if (!status.ok()) sent_.pop_back();
   }
 
   void post() {
@@ -135,7 +140,10 @@ class Run {
     if (posted.multi) options.multi_min_free = random_.below(2900);
     const auto pieces = posted.multi ? std::vector{Bytes(posted.buffer)} : split(Bytes(posted.buffer));
     Node& node = world_[posted.node];
-    const Status status = with_scarce_memory([&] {
+    const bool is_plain =
+        index % 2 == 0 && pieces.size() == 1 && !posted.untagged && !posted.peek && posted.source != kAnySource;
+    const Status status = with_scarce_memory([&]() -> Status {
+      if (is_plain && node->receive_plain(posted.source, posted.tag, pieces[0], options)) return {};
       return posted.peek ? node->peek(posted.source, posted.tag, *posted.peek, options)
                          : node->receive(posted.source, posted.tag, pieces, options);
     });

@@ -22,14 +22,38 @@ TEST_F(ShortPath, SendLeavesFromItsPostAndCompletesOnlyOnceReceived) {
   EXPECT_EQ(buffer, payload);
 }
 
-TEST_F(ShortPath, ReplyCarriesTheDeliveryAck) {
-  ASSERT_OK(b()->receive(kA, 7, buffer, {}));
+TEST_F(ShortPath, ReplyCarriesTheDeliveryAckOfAMessageThatCameEarly) {
   ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
   ASSERT_TRUE(world().deliver(kA, kB));
+  ASSERT_OK(b()->receive(kA, 7, buffer, {}));
   ASSERT_OK(b()->send(kA, 7, payload, {}));
   EXPECT_EQ(b()->backlog(kA).bytes, 0U);
   ASSERT_TRUE(world().deliver(kB, kA));
   EXPECT_TRUE(a().take(1));
+}
+
+TEST_F(ShortPath, AnExpectedMessageIsAnsweredByNoRecord) {
+  ASSERT_OK(b()->receive(kA, 7, buffer, {.context = context(2)}));
+  ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_EQ(outcome(b(), 2).size, payload.size());
+  EXPECT_EQ(buffer, payload);
+  EXPECT_EQ(world().wire_records, 1U);
+}
+
+TEST_F(ShortPath, APlainInjectIsFlushedOnlyOnceReceivedEvenIfItsReceiverHadNoRoom) {
+  settings.unexpected_messages = 0;
+  ASSERT_OK(a()->watch(kB, {}));
+  Data reused = payload;
+  ASSERT_TRUE(a()->send_plain<PlainSend::inject>(kB, 7, reused, {}));
+  std::ranges::fill(reused, std::byte{});
+  const FlushMark mark = a()->flush_mark();
+  world().settle();
+  EXPECT_FALSE(a()->flushed(mark));
+  ASSERT_OK(b()->receive(kA, 7, buffer, {}));
+  world().settle();
+  EXPECT_TRUE(a()->flushed(mark));
+  EXPECT_EQ(buffer, payload);
 }
 
 TEST_F(ShortPath, SendOvertakesNeitherAQueuedMessageNorAFence) {

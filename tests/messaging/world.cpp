@@ -55,7 +55,9 @@ World::World(std::size_t nodes, const Settings& settings, std::uint64_t seed)
   while (nodes_.size() < nodes) {
     const auto from = PeerIndex(nodes_.size());
     nodes_.emplace_back(std::make_unique<Node>(settings, nodes))->take_pushed =
-        [this, from](PeerIndex to, const PushedMessage& message, const PushTerms& terms) { return take_pushed(from, to, message, terms); };
+        [this, from](PeerIndex to, const PushedMessage& message, const PushTerms& terms) {
+          return take_pushed(from, to, message, terms);
+        };
   }
 }
 

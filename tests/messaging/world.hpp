@@ -40,7 +40,9 @@ struct Node final : Sink, TransportNotes {
   void accessed(RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   void request_send(PeerIndex peer) override { asked_to_send[number(peer)] = watched[number(peer)] = true; }
-  bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override { return take_pushed(peer, message, terms); }
+  bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override {
+    return take_pushed(peer, message, terms);
+  }
   void watch(PeerIndex peer) override { watched[number(peer)] = true; }
   void abort(PeerIndex peer, Errc reason) override { aborted[number(peer)] = reason; }
 
@@ -94,7 +96,7 @@ class World {
     ConstBytes lent;  ///< Read only on arrival.
     std::uint64_t loan = 0;
     std::optional<std::size_t> delivered;
-    std::optional<PushedMessage> pushed;  ///< Its payload is the record's.
+    std::optional<PushedMessage> pushed;    ///< Its payload is the record's.
     std::optional<std::uint32_t> confirms;  ///< In place of a record: the id of a pushed message that was placed.
   };
   struct Loan {

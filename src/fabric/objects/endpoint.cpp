@@ -28,11 +28,13 @@ bool is_plain(const ConstIoVec& data, const SendOptions& options) {
 }
 
 bool is_plain(const IoVec& buffer, const ReceiveOptions& options) {
-  return is_one_piece(buffer) && options.counter == nullptr && !(options.untagged | options.quiet) && !options.multi_min_free;
+  return is_one_piece(buffer) && options.counter == nullptr && !(options.untagged | options.quiet) &&
+         !options.multi_min_free;
 }
 
 [[gnu::noinline, gnu::flatten, gnu::hot]] Status post_any_send(fabric::EndpointState& state, Peer to, Tag tag,
-                                                               const ConstIoVec& data, const SendOptions& options, Posting posting) {
+                                                               const ConstIoVec& data, const SendOptions& options,
+                                                               Posting posting) {
   return state.post_locked_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     if (posting == Posting::inject || options.buffered)
       messenger.set_poster(fabric::this_thread_as_poster(state.options()));
@@ -104,7 +106,8 @@ Status Endpoint::flush(Duration timeout, const OnWait& on_wait) { return state_-
   const auto try_plain = [&](Messenger& messenger, PeerIndex peer) {
     return is_plain(buffer, options) && messenger.receive_plain(peer, tag, buffer.pieces()[0], options);
   };
-  return state_->post_plain<false>(from, try_plain, [&] { return post_any_receive(*state_, from, tag, buffer, options); });
+  return state_->post_plain<false>(from, try_plain,
+                                   [&] { return post_any_receive(*state_, from, tag, buffer, options); });
 }
 
 Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOptions& options) {

@@ -60,7 +60,8 @@ void Reporter::count_late_failures(const Counter* counter) { late_failures_ = bo
 [[gnu::hot]] Completion* Reporter::enqueue_success(PeerIndex peer, Operation operation) {
   QueueState* queue = operation == Operation::send ? send_queue_.get() : receive_queue_.get();
   const Peer number = peers_.number_of(peer);
-  Completion* completion = queue != nullptr && number != kUnlistedPeer ? queue->push_blank(peers_.origin(peer)) : nullptr;
+  Completion* completion =
+      queue != nullptr && number != kUnlistedPeer ? queue->push_blank(peers_.origin(peer)) : nullptr;
   if (completion != nullptr) completion->peer = number;
   return completion;
 }

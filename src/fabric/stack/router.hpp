@@ -64,7 +64,9 @@ class Router final : public TransportNotes {
   }
   void watch(PeerIndex peer) override {
     const PolledTransport* polled = in_use_for(peer);
-    if (polled == nullptr || !polled->transport().watching(peer)) note(peer, &TransportNotes::watch);
+    const bool is_watched =
+        polled != nullptr && (polled == polled_shm_ ? locator_->expect(peer) : polled->transport().watching(peer));
+    if (!is_watched) note(peer, &TransportNotes::watch);
   }
   void abort(PeerIndex peer, Errc reason) override;
   void doubt_loans(PeerIndex peer) override {

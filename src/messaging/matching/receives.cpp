@@ -64,7 +64,8 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
     return Errc::out_of_resources;
   }
   fill_in(*receive, role, options, is_full);
-  receive->is_plain = role == Role::receive && receive->buffer.pieces == 0 && !is_full && !options.untagged && !options.quiet && options.counter == nullptr;
+  receive->is_plain = role == Role::receive && receive->buffer.pieces == 0 && !is_full && !options.untagged &&
+                      !options.quiet && options.counter == nullptr;
   completions_.note_beginning({true, slot_of(receive->id)});
   admitted = receive;
   return Errc::ok;
@@ -88,13 +89,15 @@ inline void Receives::fill_in(Receive& receive, Role role, const ReceiveOptions&
 }
 
 bool Receives::post_plain(PeerState& source, Tag tag, Bytes buffer, const ReceiveOptions& options) {
-  if (completions_.closing() || completions_.observed() || is_impossible(buffer) || slab_.lent() >= limit_) [[unlikely]] {
+  if (completions_.closing() || completions_.observed() || is_impossible(buffer) || slab_.lent() >= limit_)
+      [[unlikely]] {
     return false;
   }
   Receive* receive = slab_.take();
   if (receive == nullptr) return false;
   receive->buffer = {buffer.data(), buffer.size()};
-  fill_in(*receive, Role::receive, {.context = options.context, .label = options.label, .outlasts_closing = options.outlasts_closing}, false);
+  fill_in(*receive, Role::receive,
+          {.context = options.context, .label = options.label, .outlasts_closing = options.outlasts_closing}, false);
   receive->pattern = Pattern::of(source.peer, tag, options.ignore, false);
   receive->is_plain = true;
   post_for(&source, *receive);
@@ -126,7 +129,9 @@ bool Receives::post(Receive& receive) {
 inline void Receives::post_for(PeerState* source, Receive& receive) {
   // Whatever else waits for the peer has had it watched, unless that has outlasted the session.
   const Receive* const oldest = source != nullptr ? source->posted.front() : nullptr;
-  const bool watches = source != nullptr && (oldest == nullptr || (oldest->outlasts_closing && !receive.outlasts_closing)) && !source->requests.any();
+  const bool watches = source != nullptr &&
+                       (oldest == nullptr || (oldest->outlasts_closing && !receive.outlasts_closing)) &&
+                       !source->requests.any();
   posted_.add(source, receive);
   by_context_.note_posted(receive);
   if (watches) peer_states_.watch(*source);

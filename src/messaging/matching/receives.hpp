@@ -47,8 +47,8 @@ class Receives {
   void conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim = {});
   /// Does `assign` and `conclude` at once, for the commonest case: a plain receive has all of a message from this peer.
   void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
-  /// A shortcut that also matches a tagged message and copies it, if the oldest receive takes it, names the peer and has
-  /// nothing unusual about it. Otherwise it does nothing, and returns false.
+  /// A shortcut that also matches a tagged message and copies it, if the oldest receive takes it, names the peer and
+  /// has nothing unusual about it. Otherwise it does nothing, and returns false.
   bool succeed_plain(PeerState& peer_state, const PushedMessage& message);
   /// Ends with an error a receive that could still have been matched.
   void fail(Receive& receive, Errc reason);

@@ -37,8 +37,8 @@ class TagMatcher {
 
   /// Matches a new message, or keeps it as unexpected. `first` is as much of its eager part as has arrived.
   bool message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
-  /// A shortcut for a message that has come whole: the receive that it matches, if that is a plain one, has room and may
-  /// be filled at once. Otherwise null, and the message must go to `message_arrived`.
+  /// A shortcut for a message that has come whole: the receive that it matches, if that is a plain one, has room and
+  /// may be filled at once. Otherwise null, and the message must go to `message_arrived`.
   Receive* expecting(const PeerState& peer_state, const Envelope& envelope, std::size_t size) {
     if (is_occupied(peer_state)) [[unlikely]] {
       return nullptr;

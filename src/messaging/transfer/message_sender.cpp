@@ -126,9 +126,9 @@ inline bool MessageSender::send_now(PeerState& peer_state, const Requests::Draft
   }
   const SendOptions& options = draft.options;
   const auto kind = static_cast<std::uint8_t>(kind_for(!draft.injected && !options.quiet, awaited, true));
-  const PushedMessage message{options.untagged ? 0 : tag, options.data.value_or(0), id,
-                              static_cast<std::uint8_t>(kind | message_flags(options.data.has_value(), options.untagged)),
-                              payload};
+  const PushedMessage message{
+      options.untagged ? 0 : tag, options.data.value_or(0), id,
+      static_cast<std::uint8_t>(kind | message_flags(options.data.has_value(), options.untagged)), payload};
   if (peer_state.control_messages.block_count != 0) [[unlikely]] {
     return send_behind_control_messages(peer_state, message, awaited);
   }

@@ -62,8 +62,10 @@ class MessageSender {
   [[gnu::noinline, gnu::flatten]] Status post_strided(PeerIndex to, Tag tag, const ConstIoVec& data,
                                                       SendOptions options, bool injected);
   /// The short path: a message that has nothing to queue behind leaves from its post, if the transport can take it.
-  bool send_now(PeerState& peer_state, const Requests::Draft& draft, Tag tag, std::uint32_t id, ConstBytes payload, bool awaited);
-  [[gnu::noinline]] bool send_behind_control_messages(PeerState& peer_state, const PushedMessage& message, bool awaited);
+  bool send_now(PeerState& peer_state, const Requests::Draft& draft, Tag tag, std::uint32_t id, ConstBytes payload,
+                bool awaited);
+  [[gnu::noinline]] bool send_behind_control_messages(PeerState& peer_state, const PushedMessage& message,
+                                                      bool awaited);
   void describe(Request& request, Tag tag, bool untagged);
   /// Copies the message and reports success at once. Returns nothing if it cannot, and it must then be sent as usual.
   [[gnu::noinline, gnu::flatten, gnu::hot]] std::optional<Status> send_buffered(PeerIndex to, Tag tag,
@@ -81,7 +83,8 @@ class MessageSender {
   Completions& completions_;
   Statistics& statistics_;
   const std::uint64_t eager_bytes_;
-  const std::uint64_t whole_bytes_ = std::max<std::uint64_t>(eager_bytes_, kInlineBytes);  ///< The most that leave whole.
+  const std::uint64_t whole_bytes_ =
+      std::max<std::uint64_t>(eager_bytes_, kInlineBytes);  ///< The most that leave whole.
   Requests& requests_;
   HeldSends held_;
 };

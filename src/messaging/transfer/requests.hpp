@@ -177,8 +177,8 @@ class Requests {
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
-  /// A shortcut of `answer` for the success of a message that has left whole. It does nothing, and returns false, unless
-  /// the id is of such a one, with nothing unusual about it.
+  /// A shortcut of `answer` for the success of a message that has left whole. It does nothing, and returns false,
+  /// unless the id is of such a one, with nothing unusual about it.
   bool succeed(PeerState& peer_state, std::uint32_t id);
   /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many `pings` end.
   std::size_t fail_all(PeerState& peer_state, Errc reason);

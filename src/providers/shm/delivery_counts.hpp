@@ -1,8 +1,8 @@
 // Confirms the delivery of pushed messages without records, by a cumulative count.
 //
 // The receiver counts the pushed messages that it has read, and marks the exceptions: those that its client could not
-// place at once, and will answer by a record. It shows both in its own cache line, and repeats them in each message that
-// it pushes. The sender remembers its messages' ids in order, and reports each that the count has passed unmarked.
+// place at once, and will answer by a record. It shows both in its own cache line, and repeats them in each message
+// that it pushes. The sender remembers its messages' ids in order, and reports each that the count has passed unmarked.
 //
 // The invariant is that the count passes a message only after its bytes are in their buffer, or its mark is stored. So
 // the receiver may be killed at any instruction, and what the sender then reads is true, if perhaps not all.
@@ -67,7 +67,9 @@ class UnconfirmedPushes {
     pushed_at_ = clock_;
     any_awaited_ |= awaited;
     const bool expects_reply = prompt_replies_ >= kPromptRepliesForTrust;
-    look_from_ = std::min(look_from_, clock_ + (!awaited ? kLongestUnawaited : expects_reply ? kPromptReply : Duration{}));
+    look_from_ = std::min(look_from_, clock_ + (!awaited        ? kLongestUnawaited
+                                                : expects_reply ? kPromptReply
+                                                                : Duration{}));
   }
 
   /// Makes every poll look at the peer's line from now on, until all is confirmed.

@@ -37,8 +37,8 @@ DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation) {
 }
 
 Doorbell::Doorbell(Incarnation incarnation, DoorbellToken token)
-    : memory_(Segment::create(sizeof(DoorbellBitmap), Access::read_write, bitmap_file_)),
-      bitmap_(*memory_.as<DoorbellBitmap>()),
+    : memory_(Segment::create(sizeof(DoorbellFlags), Access::read_write, flags_file_)),
+      flags_(*memory_.as<DoorbellFlags>()),
       socket_(open_local_socket(SOCK_DGRAM)) {
   if (!socket_) throw_system_error("open a unix socket");
   allow_files(socket_, false);
@@ -50,19 +50,13 @@ Doorbell::Doorbell(Incarnation incarnation, DoorbellToken token)
 void Doorbell::announce_sleep() {
   silence();
   asleep_ = true;
-  bitmap_.sleep.store(++sleeps_);
+  flags_.sleep.store(++sleeps_);
 }
 
 void Doorbell::silence() {
   const Uncancelable uncancelable;
   std::array<mmsghdr, 16> rings{};
   recvmmsg(socket_.get(), rings.data(), rings.size(), 0, nullptr);
-}
-
-void raise_flag(DoorbellBitmap& bitmap, std::uint32_t flag) {
-  const std::uint32_t group = flag % DoorbellBitmap::kFlags / 64;
-  bitmap.flags[group].fetch_or(std::uint64_t{1} << flag % 64);
-  bitmap.groups.fetch_or(std::uint64_t{1} << group);
 }
 
 Notifier::Notifier() : socket_(open_local_socket(SOCK_DGRAM)) {

@@ -1,11 +1,13 @@
-// How an endpoint is notified of work that it is not polling for. The sender sets the session's bit in the receiver's
-// shared bitmap. If the receiver has announced that it sleeps, the sender also sends a datagram to its doorbell socket.
+// How an endpoint is notified of work that it is not polling for. The sender raises the session's flag in the
+// receiver's shared page. If the receiver has announced that it sleeps, the sender also sends a datagram to its
+// doorbell socket.
 //
 // UCX's shared-memory transport signals through a unix datagram socket in the same way. One socket notifies every peer,
 // so a session holds no descriptor. The doorbell is named after the endpoint's incarnation, and so its absence proves
 // that the peer has exited.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 
@@ -21,22 +23,35 @@ enum class DoorbellToken : std::uint64_t {};
 
 DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation);
 
-/// An endpoint's own bitmap and socket.
+/// An endpoint's own flags and socket.
 class Doorbell {
  public:
   Doorbell(Incarnation incarnation, DoorbellToken token);
 
-  const FileDescriptor& bitmap_file() const { return bitmap_file_; }
+  const FileDescriptor& flags_file() const { return flags_file_; }
   const FileDescriptor& socket() const { return socket_; }
 
-  bool any_flag() const { return bitmap_.groups.load(std::memory_order_relaxed) != 0; }
-  /// Lowers every raised flag, and calls `visit(flag)` for each.
+  /// Makes the scans cover the flags below this number.
+  void use_flags(std::size_t count) {
+    words_in_use_ = (std::min<std::size_t>(count, DoorbellFlags::kFlags) + kFlagsInWord - 1) / kFlagsInWord;
+  }
+  bool any_flag() const {
+    std::uint64_t any = flags_.words[0].load(std::memory_order_relaxed);
+    for (std::size_t at = 1; at < words_in_use_; ++at) any |= flags_.words[at].load(std::memory_order_relaxed);
+    return any != 0;
+  }
+  /// Lowers every raised flag, and calls `visit(flag)` for each. One that is raised again meanwhile may be lowered
+  /// unseen, so the visit must lead to a poll of the session.
   template <class Visit>
   void take_flags(Visit visit) {
-    for (std::uint64_t groups = bitmap_.groups.exchange(0); groups != 0; groups &= groups - 1) {
-      const auto group = static_cast<std::uint32_t>(std::countr_zero(groups));
-      for (std::uint64_t flags = bitmap_.flags[group].exchange(0); flags != 0; flags &= flags - 1) {
-        visit(group * 64 + static_cast<std::uint32_t>(std::countr_zero(flags)));
+    for (std::uint32_t at = 0; at < std::max<std::size_t>(words_in_use_, 1); ++at) {
+      const auto flags =
+          std::bit_cast<std::array<std::uint8_t, kFlagsInWord>>(flags_.words[at].load(std::memory_order_acquire));
+      if (flags == decltype(flags){}) continue;
+      for (std::uint32_t in_word = 0; in_word < kFlagsInWord; ++in_word) {
+        if (flags[in_word] == 0) continue;
+        flags_.flag(at * kFlagsInWord + in_word).store(0, std::memory_order_relaxed);
+        visit(at * kFlagsInWord + in_word);
       }
     }
   }
@@ -49,7 +64,7 @@ class Doorbell {
     if (!asleep_) [[likely]] {
       return false;
     }
-    bitmap_.sleep.store(0, std::memory_order_relaxed);
+    flags_.sleep.store(0, std::memory_order_relaxed);
     asleep_ = false;
     return true;
   }
@@ -57,15 +72,16 @@ class Doorbell {
   void silence();
 
  private:
-  FileDescriptor bitmap_file_;
+  static constexpr std::uint32_t kFlagsInWord = sizeof(std::uint64_t);
+
+  FileDescriptor flags_file_;
   Segment memory_;
-  DoorbellBitmap& bitmap_;
+  DoorbellFlags& flags_;
   FileDescriptor socket_;
   std::uint64_t sleeps_ = 0;
+  std::size_t words_in_use_ = 0;
   bool asleep_ = false;
 };
-
-void raise_flag(DoorbellBitmap& bitmap, std::uint32_t flag);
 
 /// Sends datagrams to other endpoints' doorbells.
 class Notifier {

@@ -27,7 +27,7 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
   result.doorbell_token = shm::doorbell_token(self.key, self.incarnation);
   FileDescriptor file;
   result.session_memory = Segment::create(sizeof(SessionMemory), Access::read_write, file);
-  result.bitmap = Segment::map(self.bitmap_file, sizeof(DoorbellBitmap), Access::read_write);
+  result.flags = Segment::map(self.flags_file, sizeof(DoorbellFlags), Access::read_write);
   result.bounce_pool = Segment::map(self.bounce_pool_file, kBouncePoolBytes, Access::read_only);
   return result;
 }
@@ -115,20 +115,20 @@ Handshake::Step Handshake::answer(const Message& message, const std::vector<File
 void Handshake::map_peer(const std::vector<FileDescriptor>& files) {
   const bool with_session = expected_ == Kind::offer;
   if (files.size() != (with_session ? 3 : 2)) throw Error(Errc::protocol_error, "a peer sent too little memory");
-  result_.bitmap = Segment::map(files[0], sizeof(DoorbellBitmap), Access::read_write);
+  result_.flags = Segment::map(files[0], sizeof(DoorbellFlags), Access::read_write);
   result_.bounce_pool = Segment::map(files[1], kBouncePoolBytes, Access::read_only);
   if (with_session) result_.session_memory = Segment::map(files[2], sizeof(SessionMemory), Access::read_write);
 }
 
 Handshake::Step Handshake::offer() {
   const Step step =
-      send_message(Kind::offer, {self_.bitmap_file.get(), self_.bounce_pool_file.get(), session_file_.get()});
+      send_message(Kind::offer, {self_.flags_file.get(), self_.bounce_pool_file.get(), session_file_.get()});
   if (step != Step::held_up) session_file_ = {};
   return step;
 }
 
 Handshake::Step Handshake::accept() {
-  const Step step = send_message(Kind::acceptance, {self_.bitmap_file.get(), self_.bounce_pool_file.get()});
+  const Step step = send_message(Kind::acceptance, {self_.flags_file.get(), self_.bounce_pool_file.get()});
   return step == Step::waiting ? Step::accepted : step;
 }
 

@@ -4,8 +4,8 @@
 //   client                                                                  server
 //   hello (nonce)                                                       ->
 //                                                                       <-  challenge (nonce), or refusal
-//   offer + its doorbell bitmap, its bounce pool, the session's memory  ->
-//                                                                       <-  acceptance + its bitmap, its bounce pool
+//   offer + its doorbell page, its bounce pool, the session's memory  ->
+//                                                                       <-  acceptance + its flags, its bounce pool
 //
 // Every message is signed over the server's address and the message before it. It also names its sender's user, which
 // the receiver checks against the kernel's word (SO_PEERCRED). Otherwise another user could relay the messages and keep
@@ -36,7 +36,7 @@ struct Identity {
   Secret key;
   std::uint32_t epoch;  ///< The job's epoch, to which `key` belongs.
   bool may_attach;
-  const FileDescriptor& bitmap_file;
+  const FileDescriptor& flags_file;
   const FileDescriptor& bounce_pool_file;
   uid_t listening_user = geteuid();  ///< See `Listener::user`.
   Door door{};
@@ -68,8 +68,8 @@ struct HandshakeResult {
   std::uint64_t endpoint_incarnation = 0;
   pid_t process = 0;  ///< The peer's id, or 0 if it is in another namespace.
   DoorbellToken doorbell_token{};
-  /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
-  Segment session_memory, bitmap, bounce_pool;
+  /// The mappings of the session's own memory, of the peer's doorbell page, and of the peer's bounce pool.
+  Segment session_memory, flags, bounce_pool;
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
 };

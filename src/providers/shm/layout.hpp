@@ -13,7 +13,7 @@ namespace sennit::shm {
 
 /// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
 /// or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 12;
+inline constexpr std::uint16_t kLayoutVersion = 13;
 
 /// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
 /// in pairs.
@@ -55,12 +55,12 @@ struct Side {
   /// The other side's `notices`, as this side last saw it. Copying it here answers a probe.
   std::atomic<std::uint32_t> echo;
   std::atomic<Ending> ending;
-  /// 1 while this side polls the session, so that the other need not flag it in the doorbell bitmap.
+  /// 1 while this side polls the session, so that the other need not flag it in the doorbell page.
   std::atomic<std::uint32_t> polling;
   std::atomic<std::uint32_t> wants_room;  ///< 1 while this side must be notified when the other reads more of its ring.
   /// A bit for each size class of payload that this side would rather read straight from the other's private memory.
   std::atomic<std::uint32_t> single_copy_classes;
-  /// The number of the bit that stands for this session in this side's doorbell bitmap.
+  /// The number of the flag that stands for this session among this side's `DoorbellFlags`.
   std::atomic<std::uint32_t> flag;
   /// 1 while this side has so many sessions that each peer should lend it only a few bounce blocks.
   std::atomic<std::uint32_t> high_fan_in;
@@ -112,13 +112,17 @@ struct SessionMemory {
 
 /// Where all of an endpoint's peers mark the sessions that have work. Any of them can garble it, so it holds only
 /// hints, and a probe repeats whatever was wiped.
-struct DoorbellBitmap {
-  static constexpr std::uint32_t kFlags = 64 * 64;
+struct DoorbellFlags {
+  static constexpr std::uint32_t kFlags = (4 << 10) - kApart;
+
+  std::atomic_ref<std::uint8_t> flag(std::uint32_t number) {
+    return std::atomic_ref(reinterpret_cast<std::uint8_t*>(words.data())[number % kFlags]);
+  }
 
   /// 0 while the endpoint is awake. While it sleeps, a number that differs for each sleep.
   alignas(kApart) std::atomic<std::uint64_t> sleep;
-  alignas(kApart) std::atomic<std::uint64_t> groups;  ///< One bit for each word of `flags` that may have any set.
-  alignas(kApart) std::array<std::atomic<std::uint64_t>, 64> flags;
+  /// A byte for each session, so that a plain store raises it. The endpoint scans them a word at a time.
+  alignas(kApart) std::array<std::atomic<std::uint64_t>, kFlags / sizeof(std::uint64_t)> words;
 };
 
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free);

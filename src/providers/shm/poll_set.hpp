@@ -1,9 +1,9 @@
 // Which sessions an endpoint polls, and when it notifies its peers. An idle session costs nothing on either count.
 //
-// A session with recent traffic is active: every poll looks at its ring. One that stays idle is deactivated, and says
-// so in its shared memory; from then on its peer sets a bit in our doorbell bitmap after each write. This is the switch
-// between polling and interrupts that Linux's NAPI makes. A sleep deactivates all sessions, since their rings will have
-// left the cache when it ends (journal/dense-steps.md).
+// A session with recent traffic, or that a receive has lately named, is active: every poll looks at its ring. One that
+// stays idle is deactivated, and says so in its shared memory; from then on its peer raises its flag in our doorbell
+// after each write. This is the switch between polling and interrupts that Linux's NAPI makes. A sleep deactivates all
+// sessions, since their rings will have left the cache when it ends (journal/dense-steps.md).
 //
 // The invariant is that a written frame is either polled for or notified. Deactivating, or going to sleep, races with
 // the peer's next write, and both sides settle that as in Dekker's algorithm: write, fence, read. But a fence after
@@ -40,13 +40,11 @@ class PollSet {
     active_.push_back(&session);
     session.active_ = true;
   }
-  /// Allocates room for so many sessions, so that `activate` and `announce` need not allocate.
-  void reserve(std::size_t sessions) { active_.reserve(std::bit_ceil(sessions)); unconfirmed_.reserve(std::bit_ceil(sessions)); }
+  /// Gives a new session the lowest free flag, and allocates all that the other methods will need for it.
+  void add(PolledSession& session, Doorbell& doorbell);
   /// Removes a session that is about to be destroyed. It must not be called from within `poll`.
-  void forget(PolledSession& session) {
-    if (session.active_) std::erase(active_, &session);
-    if (session.unconfirmed_) std::erase(unconfirmed_, &session);
-  }
+  void forget(PolledSession& session);
+  [[gnu::noinline]] void activate_flagged(Doorbell& doorbell);
 
   /// Calls `serve(session)` for each active session that has news or can resume sending, and returns whether any had.
   /// Calls `on_pause(session)` once whenever one has had neither for a few polls.
@@ -97,11 +95,15 @@ class PollSet {
   /// its way to the next send.
   static constexpr std::uint32_t kPollsUntilIdle = 3;
 
-  static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable() || session.writer().unconfirmed().has_news(); }
+  static bool has_work(PolledSession& session) {
+    return session.has_news() || session.writer().resumable() || session.writer().unconfirmed().has_news();
+  }
   [[gnu::noinline]] static bool deactivate(PolledSession& session);
   [[gnu::noinline]] void confirm_all();
 
   std::vector<PolledSession*> active_, unconfirmed_;
+  /// All sessions, and null where one has ended. Each has the flag of its place, round and round.
+  std::vector<PolledSession*> by_flag_;
   std::uint64_t empty_polls_ = 0;
 };
 

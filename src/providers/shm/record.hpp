@@ -1,5 +1,6 @@
 // A frame's body is one or more records, each of them a `RecordWord`, the client's header, and then either the payload
-// or a `Reference` to it. Or else it is one pushed message: `PushedFields`, the payload or a `Reference`, and any prelude.
+// or a `Reference` to it. Or else it is one pushed message: `PushedFields`, the payload or a `Reference`, and any
+// prelude.
 #pragma once
 
 #include <cstdint>

@@ -39,7 +39,8 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
       statistics_(statistics),
       memory_(memory),
       ring_(*memory.session_memory.as<SessionMemory>(), memory.theirs, memory.ours),
- pushes_read_(memory.our_side()), our_pushes_(our_pushes) {
+      pushes_read_(memory.our_side()),
+      our_pushes_(our_pushes) {
   for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
     selectors_[size_class] = ProtocolSelector(size_class == kLargestSizeClass);
   }
@@ -140,15 +141,17 @@ inline bool RecordReader::take_count(const std::byte* body, PushedWord word, Err
 
 inline Reception RecordReader::hand_over(const std::byte* body, PushedWord word, ConstBytes payload) {
   statistics_.shm_bytes_received += sizeof(PushedFields) + payload.size();
-  return client_.message_arrived(peer_, {load<std::uint64_t>(body + offsetof(PushedFields, tag)),
-                                         load<std::uint64_t>(body + offsetof(PushedFields, data)),
-                                         load<std::uint32_t>(body + offsetof(PushedFields, id)), word.flags(), payload});
+  return client_.message_arrived(peer_,
+                                 {load<std::uint64_t>(body + offsetof(PushedFields, tag)),
+                                  load<std::uint64_t>(body + offsetof(PushedFields, data)),
+                                  load<std::uint32_t>(body + offsetof(PushedFields, id)), word.flags(), payload});
 }
 
 inline Reception RecordReader::deliver_pushed(ConstBytes frame, PushedWord word, Errc& close_reason) {
   const std::size_t end = sizeof(PushedFields) + (word.bounced() ? sizeof(Reference) : word.payload_size());
   ConstBytes payload;
-  if (end <= frame.size()) payload = word.bounced() ? bounced_payload(frame.data(), word) : frame.first(end).subspan(sizeof(PushedFields));
+  if (end <= frame.size())
+    payload = word.bounced() ? bounced_payload(frame.data(), word) : frame.first(end).subspan(sizeof(PushedFields));
   if (payload.data() == nullptr) [[unlikely]] {
     close_reason = Errc::protocol_error;
     return Reception::deferred;

@@ -21,7 +21,7 @@ namespace sennit::shm {
 class RecordReader {
  public:
   RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory,
- UnconfirmedPushes& our_pushes);
+               UnconfirmedPushes& our_pushes);
 
   bool has_frame() const { return ring_.next_size() != 0 && unread_.size == 0; }
   /// Whether `receive` has asked the sender for a copy since the last call, so that the sender must be notified.

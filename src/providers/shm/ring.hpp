@@ -127,7 +127,8 @@ class RingWriter {
   /// in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
-    if (cursor_.in_small_ring() && keeps_small_ring(frame_bytes(body_size))) return publish_in_small_ring(draft, body_size);
+    if (cursor_.in_small_ring() && keeps_small_ring(frame_bytes(body_size)))
+      return publish_in_small_ring(draft, body_size);
     const RingCursor frame = cursor_;
     pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;

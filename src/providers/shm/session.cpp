@@ -8,11 +8,9 @@ Session::Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Sha
       notifier_(notifier),
       ours_(memory_.our_side()),
       theirs_(memory_.their_side()),
-      bitmap_(*memory_.bitmap.as<DoorbellBitmap>()),
+      flags_(*memory_.flags.as<DoorbellFlags>()),
       writer_(peer, shared, *memory_.session_memory.as<SessionMemory>(), memory_.ours, memory_.theirs),
-      reader_(peer, shared.client, shared.statistics, memory_, writer_.unconfirmed()) {
-  ours_.flag.store(number(peer) % DoorbellBitmap::kFlags);
-}
+      reader_(peer, shared.client, shared.statistics, memory_, writer_.unconfirmed()) {}
 
 void Session::take_notice() {
   notices_seen_ = theirs_.notices.load(std::memory_order_acquire);
@@ -30,21 +28,21 @@ void Session::receive_rest() {
 
 void Session::signal_if_owed() {
   if (!writer_.unread() && !peer_wants_room()) return;
-  if (theirs_.polling.load() == 0) raise_flag(bitmap_, theirs_.flag.load());
+  if (theirs_.polling.load() == 0) flags_.flag(theirs_.flag.load()).store(1);
   wake();
 }
 
 void Session::wake() {
-  std::uint64_t sleep = bitmap_.sleep.load();
+  std::uint64_t sleep = flags_.sleep.load();
   if (sleep == 0) return;
   // Ring first: if we died between the two steps the other way round, no other peer would ring either.
   notifier_.notify(memory_.incarnation, memory_.doorbell_token);
-  bitmap_.sleep.compare_exchange_strong(sleep, 0);
+  flags_.sleep.compare_exchange_strong(sleep, 0);
 }
 
 void Session::post_notice() {
   ours_.notices.store(++notices_sent_);
-  raise_flag(bitmap_, theirs_.flag.load());
+  flags_.flag(theirs_.flag.load()).store(1);
 }
 
 void Session::notify() {

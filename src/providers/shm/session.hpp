@@ -34,7 +34,10 @@ class Session {
   }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// The short path of `receive`. Returns false if it does not apply.
-  bool receive_lines() { return !has_notice() && !writer_.stalled() && (reader_.receive_lines(close_reason_) || (!reader_.has_frame() && take_count())); }
+  bool receive_lines() {
+    return !has_notice() && !writer_.stalled() &&
+           (reader_.receive_lines(close_reason_) || (!reader_.has_frame() && take_count()));
+  }
   /// Call when traffic has paused.
   void use_pause() {
     if (close_reason_ == Errc::ok && !writer_.unconfirmed().take_kept()) close_reason_ = Errc::protocol_error;
@@ -70,12 +73,13 @@ class Session {
 
   /// Whether the peer seems to be polling this session.
   bool peer_polling() const {
-    return theirs_.polling.load(std::memory_order_relaxed) != 0 && bitmap_.sleep.load(std::memory_order_relaxed) == 0;
+    return theirs_.polling.load(std::memory_order_relaxed) != 0 && flags_.sleep.load(std::memory_order_relaxed) == 0;
   }
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
-  /// Sets the session's bit in the peer's doorbell bitmap, and wakes the peer, as far as it has work and would not
+  /// Raises the session's flag at the peer, and wakes the peer, as far as it has work and would not
   /// notice.
   [[gnu::noinline]] void signal_if_owed();
+  void set_flag(std::uint32_t flag) { ours_.flag.store(flag); }
   void set_polling(bool polling) { update(ours_.polling, polling); }
   /// Tells the peer whether to notify us when it has read something. Set it before we stop polling, and clear it
   /// afterwards.
@@ -83,7 +87,7 @@ class Session {
 
   // Liveness and closing.
 
-  /// Asks the peer for a sign of life, even if its doorbell bitmap says that it is polling. Returns false if it is
+  /// Asks the peer for a sign of life, even if its doorbell page says that it is polling. Returns false if it is
   /// certainly dead.
   bool probe(Time now);
   /// Whether the peer's endpoint is still there, paused or not. Asking does not wake it.
@@ -128,7 +132,7 @@ class Session {
   Notifier& notifier_;
   Side& ours_;
   Side& theirs_;
-  DoorbellBitmap& bitmap_;
+  DoorbellFlags& flags_;
   std::uint32_t notices_seen_ = 0;
   std::uint32_t notices_sent_ = 0;
   std::uint32_t ack_waits_ = 0;

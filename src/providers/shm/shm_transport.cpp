@@ -61,8 +61,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         marker_key_(marker_key(key)),
         foreign_addresses_(listener.address()),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{listener.address(),      incarnation,         endpoint_incarnation, key, epoch, settings.attach,
-              doorbell_.bitmap_file(), bounce_pool_.file(), listener.user(),      door},
+        self_{listener.address(),     incarnation,         endpoint_incarnation, key, epoch, settings.attach,
+              doorbell_.flags_file(), bounce_pool_.file(), listener.user(),      door},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
@@ -104,7 +104,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     noted_.push_back(peer);
   }
   // A post sends what is held for other peers too, so it is left to `transmit` if there is any.
-  [[gnu::flatten, gnu::hot]] bool send_now(PeerIndex peer, const PushedMessage& message, const PushTerms& terms) override {
+  [[gnu::flatten, gnu::hot]] bool send_now(PeerIndex peer, const PushedMessage& message,
+                                           const PushTerms& terms) override {
     Record* record = latest_record(peer);
     if (record == nullptr || !record->session || noted_.size() != (record->noted ? 1 : 0) || closing_) [[unlikely]] {
       return false;
@@ -124,6 +125,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   bool watching(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
     return record != nullptr && record->session && liveness_.watching(peer);
+  }
+  bool expect(PeerIndex peer) override {
+    const Record* record = latest_record(peer);
+    if (record == nullptr || !record->session || !liveness_.watching(peer)) return false;
+    poll_set_.activate(*record->session);
+    return true;
   }
   void doubt_loans(PeerIndex peer) override {
     if (Record* record = records_.find(peer); record != nullptr && record->session) record->session->doubt_memory();
@@ -159,7 +166,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   [[gnu::hot]] bool receive(Time now) override {
     const bool slept = doorbell_.end_sleep();
-    if (doorbell_.any_flag()) activate_flagged();
+    if (doorbell_.any_flag()) poll_set_.activate_flagged(doorbell_);
     hold_.polled(now);
     polled_at_ = now;
     bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); },
@@ -347,7 +354,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   [[gnu::flatten, gnu::hot]] void take_in(PolledSession& session, Time now) {
     session.writer().expect_bounced_reply();
-    if (now >= latest_record(session.peer())->next_proof || has_been_paused() || !session.receive_lines()) [[unlikely]] {
+    if (now >= latest_record(session.peer())->next_proof || has_been_paused() || !session.receive_lines())
+        [[unlikely]] {
       return take_in_anything(session, now);
     }
     session.writer().expect_reply();
@@ -421,15 +429,6 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     record.session->set_high_fan_in(high_fan_in_);
   }
 
-  [[gnu::noinline]] void activate_flagged() {
-    doorbell_.take_flags([this](std::uint32_t flag) {
-      for (std::uint32_t index = flag; index < peers_.size(); index += DoorbellBitmap::kFlags) {
-        const Record* record = records_.find(PeerIndex{index});
-        if (record != nullptr && record->session) poll_set_.activate(*record->session);
-      }
-    });
-  }
-
   [[gnu::noinline]] bool listen(Time now) {
     poll_set_.confirm_announcements();
     const bool any = connections_.listen(now);
@@ -461,8 +460,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (record.left_epoch) end_session(peer, Errc::peer_restarted);
     record.last_incarnation = result.incarnation;
     record.last_endpoint_incarnation = result.endpoint_incarnation;
-    poll_set_.reserve(open_sessions_ + 1);
-    record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
+    auto session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
+    poll_set_.add(*session, doorbell_);
+    record.session = std::move(session);
     record.session->abort(record.abort_reason);
     refuse_if_crashed(*record.session);  // The end of the handshake may have waited through a pause.
     ++open_sessions_;
@@ -653,7 +653,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   FrameDraft draft_;
   bool high_fan_in_ = false;
   Time polled_at_{};  ///< When the present poll began, or else the last.
-  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_, polled_at_};
+  const RecordWriter::Shared shared_{
+      client_.record_handler(), statistics_, bounce_pool_, draft_, high_fan_in_, polled_at_};
 
   PerPeer<Record> records_;
   std::pair<PeerIndex, Record*> latest_;

@@ -29,6 +29,8 @@ class LocalTransport : public Transport {
   /// Finds out who listens at the peer's address at this moment. It makes a few system calls, which never block even if
   /// the peer is paused.
   virtual Presence locate(PeerIndex peer) = 0;
+  /// If the peer is watched in an open session, polls that from now on without waiting for its flag, and returns true.
+  virtual bool expect(PeerIndex peer) = 0;
   /// The latest time at which the peer is known to have answered, or to have been waiting for a core. Unlike its
   /// silence, this does not count from the start of a watch.
   virtual Time last_proof_of(PeerIndex peer) const = 0;

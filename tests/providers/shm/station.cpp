@@ -32,6 +32,15 @@ void Station::send(const Address& peer, std::size_t size, int count) {
   transport_->request_send(index_of(peer));
 }
 
+bool Station::push(const Address& peer, std::uint32_t id, std::size_t size, bool awaited) {
+  Log& to = log(peer);
+  const PushedMessage message{.tag = to.sent, .data = ~to.sent, .id = id, .payload = test::stream_bytes(to.sent, size)};
+  if (!to.to_send.empty() || !transport_->send_now(index_of(peer), message, {awaited})) return false;
+  to.sent += size;
+  ++to.pushed;
+  return true;
+}
+
 void Station::await(const Address& peer) {
   log(peer).awaited = true;
   transport_->watch(index_of(peer));
@@ -65,6 +74,15 @@ void Station::record_arrived(PeerIndex peer, ConstBytes header, std::size_t, Con
   Log& log = logs_[peer];
   log.wrong += header.size() != sizeof log.next || load<std::uint64_t>(header.data()) != log.next;
   check(log, first);
+}
+
+Reception Station::message_arrived(PeerIndex peer, const PushedMessage& message) {
+  if (before_copy) before_copy();
+  Log& log = logs_[peer];
+  log.wrong += message.tag != log.next || message.data != ~log.next;
+  check(log, message.payload);
+  ++log.pushes_received;
+  return reception(message.id);
 }
 
 Landing Station::landing(PeerIndex) { return {landing_.data(), landing_.size(), scratch}; }

@@ -28,6 +28,8 @@ class Station : TransportClient {
     std::deque<std::size_t> to_send;   ///< Sizes of payloads.
     std::uint64_t sent = 0, next = 0;  ///< Bytes of this session's streams, out and in.
     std::uint64_t received = 0, wrong = 0;
+    std::uint64_t pushed = 0, pushes_received = 0;
+    std::vector<std::uint32_t> confirmed;  ///< The ids of our pushed messages.
     int opened = 0, new_incarnations = 0;
     std::vector<Errc> endings;
     bool awaited = false;
@@ -46,10 +48,14 @@ class Station : TransportClient {
   Log& log(const Address& peer) { return logs_[index_of(peer)]; }
 
   void send(const Address& peer, std::size_t size, int count = 1);
+  /// Pushes the next bytes of the stream as a message. Returns false if others are queued, or the transport refuses.
+  bool push(const Address& peer, std::uint32_t id, std::size_t size, bool awaited = true);
   void await(const Address& peer);
   void step();
   /// Called in `record_arrived`, before the payload is looked at.
   std::function<void()> before_copy;
+  /// What becomes of the pushed message with this id.
+  std::function<Reception(std::uint32_t)> reception = [](std::uint32_t) { return Reception::placed; };
   /// What backlogs say of themselves.
   bool deferrable = false;
   /// What landings say of themselves.
@@ -60,6 +66,8 @@ class Station : TransportClient {
   bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override;
   void released(std::uint64_t) override { --loans_; }
   void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override;
+  Reception message_arrived(PeerIndex peer, const PushedMessage& message) override;
+  void delivered(PeerIndex peer, std::uint32_t id) override { logs_[peer].confirmed.push_back(id); }
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override { return logs_.contains(peer) && logs_.at(peer).awaited; }

@@ -61,8 +61,8 @@ TEST(Unauthenticated, AReplayedHelloIsGivenNoSharedMemory) {
 
 TEST(Unauthenticated, MemoryThatCouldShrinkIsNotMapped) {
   const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
-  ASSERT_EQ(ftruncate(file.get(), sizeof(DoorbellBitmap)), 0);
-  EXPECT_THROW(Segment::map(file, sizeof(DoorbellBitmap), Access::read_write), Error);
+  ASSERT_EQ(ftruncate(file.get(), sizeof(DoorbellFlags)), 0);
+  EXPECT_THROW(Segment::map(file, sizeof(DoorbellFlags), Access::read_write), Error);
 }
 
 TEST(Unauthenticated, NoPeerCanWriteToABouncePool) {

@@ -19,7 +19,7 @@ void scribble(Random& random) {
   for (const SharedRange& mapping : shared_mappings(getpid())) {
     if (!mapping.writable || !random.chance(0.3)) continue;
     if (mapping.size < sizeof(SessionMemory)) {
-      std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(DoorbellBitmap));
+      std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(DoorbellFlags));
       continue;
     }
     // The spills of a session hold only payload, and only after a failed single copy.
