@@ -19,7 +19,7 @@ README describes [the open ones](../../README.md#known-issues) for users.
 
 | bug | state | what happened |
 |---|---|---|
-| [cut_that_turns_passes_for_overload](cut_that_turns_passes_for_overload.md) | open | A one-way cut that changed its direction was reported after 13.2 s |
+| [cut_that_turns_passes_for_overload](cut_that_turns_passes_for_overload.md) | fixed | A one-way cut that changed its direction was reported after 13.2 s |
 
 ## Seen at 0b719a6d
 

@@ -181,14 +181,15 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
   }
 
   own_port_.on_contact(from);
+  const std::optional<Time> proof = echo && purpose != Purpose::answer ? proved_unasked(machine, *echo, now) : echo;
   // The echo of a stamp that was overtaken would prove less, and would seem to have waited in a queue.
   const milliseconds overtaken_by(((machine.heard >> kArrivalBits) - heartbeat.stamp) & kStampMask);
   if (overtaken_by >= kLongestReplay)
     machine.heard = heartbeat.stamp << kArrivalBits | ((ms_of(arrived) + 1) & kArrivalMask);
-  if (echo && *echo > machine.echoed_at.get())
+  if (proof && *proof > machine.echoed_at.get())
     pace_.measure_queue(machine, arrived - *echo - milliseconds(heartbeat.held_ms));
   if (echo && purpose == Purpose::answer) take_answer(machine, heartbeat, *echo);
-  if (echo) take_list(machine, heartbeat, *echo, now);
+  if (proof) take_list(machine, heartbeat, *proof, now);
   // A long list takes several packets. The first begins with its sender.
   if (purpose == Purpose::answer || heartbeat.processes.empty() || heartbeat.processes.front().port != from.port)
     return;
@@ -197,6 +198,16 @@ void MachineLink::take(const wire::Heartbeat& heartbeat, Time arrived, Time now)
     begin_marking(from, now);
   }
   if (!is_stale || machine.questioned_at.get() <= arrived) send_with_roster(std::move(answer), from, false, now);
+}
+
+// If our stamp left while we heard nothing, one way may have worked then, and only the other since. So until something
+// that we have sent in reply is echoed, it counts for as much of that silence as P4 allows.
+Time MachineLink::proved_unasked(RemoteMachine& machine, Time echo, Time now) const {
+  if (const Time most = now - since_heard(machine.heard, now) + 2 * interval(); echo > most) {
+    machine.proof_while_deaf.set(most);
+    machine.deaf_until.set(now);
+  }
+  return echo + kStampTick <= machine.deaf_until.get() ? std::min(echo, machine.proof_while_deaf.get()) : echo;
 }
 
 void MachineLink::take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo) {

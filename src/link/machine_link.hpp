@@ -117,6 +117,8 @@ class MachineLink {
   /// of its mark suggests so.
   Time last_within_reach(const RemoteMachine& machine, RemoteProcess& process, Time ran_at, Duration age,
                          bool runs) const;
+  /// As of when an `echo` that came in no answer shows the machine to be within reach.
+  Time proved_unasked(RemoteMachine& machine, Time echo, Time now) const;
   void take_answer(RemoteMachine& machine, const wire::Heartbeat& answer, Time echo);
   /// Has all endpoints of this machine make marks. `contact` is a process that waits for it.
   void begin_marking(const Address& contact, Time now);

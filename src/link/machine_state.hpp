@@ -34,6 +34,7 @@ struct RemoteMachine {
   std::atomic<std::uint32_t> late_in_a_row;  ///< How many of the latest have each waited as in an overload.
   /// The newest stamp that has come, above the milliseconds of its arrival, which wrap.
   std::atomic<std::uint64_t> heard;
+  Relaxed<Time> proof_while_deaf, deaf_until;  ///< See `MachineLink::proved_unasked`.
 
   SharedTime asked_at;                 ///< When we last sent a heartbeat that wants an answer.
   std::atomic<std::uint16_t> asker;    ///< The port that sent it, which holds the lease.

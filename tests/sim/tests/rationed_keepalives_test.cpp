@@ -214,6 +214,39 @@ TEST_P(NarrowedHub, SmallMessagesDoNotPutThatOff) { EXPECT_EQ(narrow(true), kPer
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NarrowedHub, testing::Values(1));
 
+/// The seed decides when the cut turns, and how much is lost besides.
+class CutThatTurns : public testing::TestWithParam<std::uint64_t> {};
+
+// Once it has turned, the first machine hears heartbeats that echo those which it sent before.
+TEST_P(CutThatTurns, IsReportedWithinTenSeconds) {
+  constexpr Node kPerHost = 18;
+  Cluster cluster({.topology = {.nodes_per_host = kPerHost}, .settings = {.detours = false}, .seed = GetParam()},
+                  2 * kPerHost);
+  cluster.set_climate({.loss = GetParam() % 2 * 0.05});
+  const auto with_other_host = [&](auto post) {
+    for (Node node = 0; node < 2 * kPerHost; ++node) {
+      cluster[node].start(cluster.now(), [=, &cluster, done = Node{0}]() mutable {
+        while (done < kPerHost && post(cluster[node], node < kPerHost ? kPerHost + done : done)) ++done;
+        return done == kPerHost;
+      });
+    }
+  };
+  with_other_host([](Member& member, Node peer) { return member.receive(peer, 1, {}); });
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster.failures(), 0U);
+  const Time turn = cluster.now() + 1s + GetParam() * 911 % 7500 * 1ms;
+  NetworkFaults& faults = cluster.world_of(0).network.network_faults();
+  faults.add_cut({kPerHost, 0, cluster.now(), turn, 0, kPerHost});
+  faults.add_cut({0, kPerHost, turn, turn + 1h, 0, kPerHost});
+  with_other_host([](Member& member, Node peer) { return member.send(peer, 2, {}); });
+  cluster.run_for(10s);
+  std::uint64_t pending = 0;
+  for (Node node = 0; node < 2 * kPerHost; ++node) pending += cluster[node].pending();
+  EXPECT_EQ(pending, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CutThatTurns, testing::Range<std::uint64_t>(2, 9));
+
 // The scenario `idle_pair_of_ports_is_reported_late` expects this to fail.
 TEST(IdleSessions, DISABLED_PairsOfPortsThatAreCutAmongAThousandAreReportedWithinTenSeconds) {
   constexpr Node kPerHost = 32;
