@@ -219,10 +219,6 @@ ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sourc
 void CompletionQueue::hold(std::span<const Completion> polled) {
   const std::lock_guard lock(mutex_);
   for (Completion completion : polled) {
-    if ((completion.label & label::kWatching) != 0) {
-      ProbedPeers::note_failure(completion);
-      continue;
-    }
     if (!completion.status.ok() && screen_ != nullptr && !screen_(completion)) continue;
     if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
     if (is_receivers_affair(completion) && is_anonymous(completion, domain_->serves_mpi())) continue;

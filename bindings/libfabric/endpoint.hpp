@@ -98,7 +98,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
 
   /// Call before a peek at what this source has sent.
   void note_peek(Peer from) {
-    if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from, label_);
+    if (serves_mpi() && from != kAnyPeer) probed_.note_peek(native(), from);
   }
 
   /// Call when the client has read the error entry of any endpoint's operation.
@@ -156,9 +156,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   Side transmit_, receive_;
   Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
   std::uint64_t caps_;
-  ProbedPeers probed_;
   ExcessCopies excess_copies_;
   sennit::Endpoint native_;
+  ProbedPeers probed_;
   std::uint32_t label_;
   std::size_t multi_min_free_;
   bool directed_receives_;

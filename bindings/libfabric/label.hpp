@@ -12,14 +12,12 @@ inline constexpr std::uint32_t kFlags =
     FI_MSG | FI_TAGGED | FI_RMA | FI_ATOMIC | FI_READ | FI_WRITE | FI_SEND | FI_RECV;
 /// Posted by one of the `fi_inject` calls, and so without a context.
 inline constexpr std::uint32_t kInjected = 1;
-/// A receive of the plug-in's own: see probed_peers.hpp.
-inline constexpr std::uint32_t kWatching = 1 << 6;
 /// A peek that reserves its message, or the receive that takes that.
 inline constexpr std::uint32_t kClaiming = 1 << 7;
 /// The bits from here up tell the endpoints of one queue apart.
 inline constexpr int kEndpointShift = 12;
 
-static_assert((kFlags & (kInjected | kWatching | kClaiming)) == 0 && kFlags >> kEndpointShift == 0);
+static_assert((kFlags & (kInjected | kClaiming)) == 0 && kFlags >> kEndpointShift == 0);
 
 inline bool same_endpoint(std::uint32_t a, std::uint32_t b) { return (a ^ b) >> kEndpointShift == 0; }
 

@@ -3,7 +3,6 @@
 // gets none: it waits for nothing, and a right program may call it for a process that has long since finalized.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <unordered_map>
 
@@ -14,10 +13,8 @@ namespace sennit::plugin {
 class ProbedPeers {
  public:
   /// Call before each peek that names the peer. It ends the job if the watch has failed, since MPI would only peek
-  /// again. `label` is the endpoint's.
-  void note_peek(sennit::Endpoint& endpoint, Peer peer, std::uint32_t label);
-  /// Takes a completion that has `label::kWatching`.
-  static void note_failure(const Completion& failure);
+  /// again.
+  void note_peek(sennit::Endpoint& endpoint, Peer peer);
 
  private:
   /// How often a thread that peeks looks whether it is in a blocking probe. The deadline of 10 s has room for this.
@@ -27,16 +24,11 @@ class ProbedPeers {
 
   struct Watch {
     Time probed_at;
-    bool posted = false;
-    bool lapsed = false;  ///< Whether its failure, which is still in the queue, is to be ignored.
-    std::atomic<Errc> failure = Errc::ok;
-    Address address;  ///< The peer's, once there is a failure.
+    Request request;
   };
 
-  static void end_if_lapsed(sennit::Endpoint& endpoint, Watch& watch, Time now);
-
   std::mutex mutex_;
-  std::unordered_map<std::uint32_t, Watch> watches_;  ///< By peer. Each is its watch's context, so none is erased.
+  std::unordered_map<Peer, Watch> watches_;
 };
 
 }  // namespace sennit::plugin
