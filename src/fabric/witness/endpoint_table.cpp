@@ -6,6 +6,7 @@
 
 #include "base/byte_order.hpp"
 #include "fabric/witness/process_name.hpp"
+#include "link/shared_words.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -29,28 +30,26 @@ struct SharedAddress {
   Word high, low, port;
 };
 
-std::uint64_t word_of(Time time) { return time.time_since_epoch().count(); }
-Time time_of(std::uint64_t word) { return Time(Duration(word)); }
-
 }  // namespace
 
 struct EndpointTable::Place {
-  Word ticket, incarnation, last_words, closed, gone, tended_at, peers_added;
+  Word ticket, incarnation, last_words, closed, gone, peers_added;
   Word process;  ///< The name of the process that has left last words, or 0.
   Word maker;    ///< The name of the process that made the entry.
-  Word announcements;
-  Word retired, gone_since;
+  Word announcements, retired;
+  std::atomic<Time> tended_at, gone_since;
   SharedAddress address;
   std::array<SharedAddress, kRecentPeers> peers;
 };
 
 struct EndpointTable::Layout {
-  Word identity, swept_at, places_used;
+  Word identity, places_used;
+  link::SharedTime sweep_turn;
   std::array<Place, kPlaces> places;
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
-    : memory_(job_key.derive("endpoint table 5"), sizeof(Layout) / sizeof(Word)),
+    : memory_(job_key.derive("endpoint table 6"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
 
 std::uint64_t EndpointTable::identity() {
@@ -71,15 +70,10 @@ std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, s
 }
 
 std::optional<EndpointTable::Entry> EndpointTable::longest_retired() const {
-  std::optional<Entry> longest;
-  std::uint64_t earliest = 0;
-  for (const Entry& entry : entries()) {
-    const Place& place = layout_->places[entry.place];
-    if (place.retired != entry.ticket || (longest && place.gone_since >= earliest)) continue;
-    longest = entry;
-    earliest = place.gone_since;
-  }
-  return longest;
+  const std::vector<Entry> all = entries();
+  const auto longest =
+      std::ranges::min_element(all, {}, [this](const Entry& each) { return retired_since(each).value_or(kNever); });
+  return longest != all.end() && retired_since(*longest) ? std::optional(*longest) : std::nullopt;
 }
 
 std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Address& address, std::uint64_t incarnation,
@@ -94,7 +88,7 @@ std::optional<EndpointTable::Entry> EndpointTable::add_in_free_place(const Addre
     place.process = 0;
     place.maker = own_process_name();
     place.announcements = 0;
-    place.tended_at = 0;
+    place.tended_at = Time{};
     place.peers_added = 0;
     const std::uint64_t ticket = unguessable_number() | 2;
     place.ticket = ticket;
@@ -193,13 +187,13 @@ void EndpointTable::retire(const Entry& entry, Time since) {
   if (!has_last_words(entry)) return remove(entry);
   Place& place = layout_->places[entry.place];
   if (place.retired == entry.ticket) return;
-  place.gone_since = word_of(since);
+  place.gone_since = since;
   place.retired = entry.ticket;
 }
 
 std::optional<Time> EndpointTable::retired_since(const Entry& entry) const {
   const Place& place = layout_->places[entry.place];
-  return place.retired == entry.ticket ? std::optional(time_of(place.gone_since)) : std::nullopt;
+  return place.retired == entry.ticket ? std::optional(place.gone_since.load()) : std::nullopt;
 }
 
 bool EndpointTable::claim_announcement(const Entry& entry, std::uint64_t most) {
@@ -213,16 +207,14 @@ std::optional<std::uint64_t> EndpointTable::last_words(const Entry& entry) const
   return holds(entry) ? std::optional(words) : std::nullopt;
 }
 
-Time EndpointTable::tended_at(const Entry& entry) const { return time_of(layout_->places[entry.place].tended_at); }
+Time EndpointTable::tended_at(const Entry& entry) const { return layout_->places[entry.place].tended_at; }
 
 void EndpointTable::tend(const Entry& entry, Time now) {
-  if (holds(entry)) layout_->places[entry.place].tended_at = word_of(now);
+  if (holds(entry)) layout_->places[entry.place].tended_at = now;
 }
 
 bool EndpointTable::claim_sweep(Duration gap, Time now) {
-  if (layout_ == nullptr) return false;
-  std::uint64_t last = layout_->swept_at;
-  return now - time_of(last) >= gap && layout_->swept_at.compare_exchange_strong(last, word_of(now));
+  return layout_ != nullptr && layout_->sweep_turn.take_turn(gap, now);
 }
 
 }  // namespace sennit::fabric
