@@ -48,6 +48,18 @@ struct Stream {
     sound = false;
     return 0;
   }
+  template <class T>
+  void transfer(std::vector<T>& list) {
+    list.resize(count(list.size(), Plain<T> ? sizeof(T) : 2));
+    for (T& element : list) transfer(element);
+  }
+  template <class Key, class Value>
+  void transfer(std::map<Key, Value>& map) {
+    std::vector<std::pair<Key, Value>> entries(map.begin(), map.end());
+    entries.resize(count(entries.size()));
+    for (auto& [key, value] : entries) (*this)(key, value);
+    if (kReads) map = {entries.begin(), entries.end()};
+  }
   /// Each slot is given by its distance from the one before.
   void transfer_ascending(std::vector<Slot>& list, std::size_t end) {
     list.resize(count(list.size(), 1));
@@ -82,33 +94,17 @@ struct Stream {
     transfer_table(table, [this](std::vector<Member>& members) { transfer(members); });
   }
   void transfer(Roster& roster) {
-    const auto each = [this](auto& list) {
-      list.resize(count(list.size(), sizeof list[0]));
-      for (auto& element : list) transfer(element);
-    };
+    const auto each = [this](auto& list) { this->transfer(list); };
     (*this)(roster.team_size, roster.teams_made, roster.berths_made);
     transfer_table(roster.teams, each);
     transfer_table(roster.seats, each);
     sound = sound && std::ranges::all_of(roster.seats, [this](const Seat& seat) { return seat.slot < slots; });
   }
-  void transfer(std::map<Slot, Demand>& demands) {
-    std::vector<std::pair<Slot, Demand>> entries(demands.begin(), demands.end());
-    entries.resize(count(entries.size()));
-    for (auto& [team, demand] : entries) {
-      (*this)(team, demand.size, demand.checkpoints);
-      sound = sound && team < slots;
-    }
-    if (kReads) demands = {entries.begin(), entries.end()};
-  }
+  void transfer(LastWords& last_words) { (*this)(last_words.slot, last_words.words); }
+  void transfer(Demand& demand) { (*this)(demand.size, demand.checkpoints); }
   void transfer(SlotSet& set) {
     transfer_ascending(set.bounds, slots + 1);
     sound = sound && set.bounds.size() % 2 == 0;
-  }
-  void transfer(Suspicions& suspicions) {
-    std::vector<std::pair<std::uint32_t, SlotSet>> entries(suspicions.by_counter.begin(), suspicions.by_counter.end());
-    entries.resize(count(entries.size()));
-    for (auto& [counter, slots] : entries) (*this)(counter, slots);
-    if (kReads) suspicions.by_counter = {entries.begin(), entries.end()};
   }
   /// Writes or reads a member. One that follows `previous` on the same machine leaves out its slot and its IP address.
   void transfer(Member& member, const Member* previous = nullptr) {
@@ -132,9 +128,7 @@ struct Stream {
     sound = sound && are_in_order(members);
   }
   void transfer(SavedNames& names) {
-    transfer(names.is_known);
-    names.hashes.resize(count(names.hashes.size()));
-    for (std::uint64_t& hash : names.hashes) transfer(hash);
+    (*this)(names.is_known, names.hashes);
     sound = sound && names.is_valid();
   }
   void transfer(Change& change) {
@@ -145,14 +139,12 @@ struct Stream {
     News& news = report.news;
     Tally& tally = report.tally;
     (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
-            report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
+            report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions.by_counter,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
             tally.may_shrink, tally.wants_replacements, tally.checkpoints, report.finders, report.lack, news.leaving,
             news.struck, news.spares, news.noticed, news.asked, news.answered, news.roll_call, tally.demands,
-            news.unsaved, tally.lacks_team);
-    sound = sound && report.lack <= Lack::view;
-    report.last_words.resize(count(report.last_words.size()));
-    for (LastWords& last_words : report.last_words) (*this)(last_words.slot, last_words.words);
+            news.unsaved, tally.lacks_team, report.last_words);
+    sound = sound && report.lack <= Lack::view && (tally.demands.empty() || tally.demands.rbegin()->first < slots);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
     (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted, view.checkpoints,
