@@ -1,6 +1,6 @@
 # A one-way cut that changes its direction passes for an overload
 
-**Found by** the trial `spokes` with seed 9200 and stock socket buffers, at 484db5e7. The bug is open.
+**Found by** the trial `spokes` with seed 9200 and stock socket buffers, at 484db5e7. The bug is fixed.
 
 **How it showed.** A host of 18 nodes received nothing for 8 s, and then, without a gap, could send nothing for 9 s. One node's operations failed only after 13.2 s. That node had been paused for 1.6 s as the cut turned.
 
@@ -17,4 +17,17 @@ Once the cut turns, the other machine is heard. Its heartbeats echo ours from th
 The judge saw one late error, after 10.9 s, in ten such rounds. A build that printed the state at each give-up showed three peers given up 11.0 to 13.1 s after their own last proof, each with over 2.5 s uncounted and `in_overload` set.
 With `SENNIT_BUNDLES=0` as much time went uncounted and was judged an overload, but no error was late in four rounds. The code that judges this is unchanged since 1cea7075, which was not run.
 
-**A likely fix** is to count towards an overload only the time that goes uncounted while the machine is heard. It was not tried. A hub that is swamped just after an outage may depend on that slack, so it needs the hubs' simulations.
+**The fix** is in `MachineLink::proved_unasked`. A question or reminder that echoes a stamp which left while we heard nothing shows no moment at which both ways worked.
+Until something that we have sent in reply is echoed, it counts only for the first 1.2 s of that silence. So the deadline ends within 9.7 s, whether or not an overload has been inferred.
+
+**The test** is `CutThatTurns`: two simulated hosts of 18, all waiting for each other, and a cut that turns after 1 to 8.5 s, at 0 and 5% loss.
+
+| option | seeds with a late error | what it costs |
+|---|---|---|
+| before | 136 of 200 | |
+| Ignore such an echo. | 0 of 45 | At 30% loss the word grew too old in 5 of 100 spells of `SpellsOfLoss`, which allows none. Reminders are part of that margin. |
+| **Count it for 1.2 s.** | 0 of 45 | Nothing was found: 3,600 fresh fault seeds, and the 35 kills and outages of 4.9 s of `hub-matrix` on one seed. |
+| Count only the time in which the machine is heard towards an overload. | not run | By reasoning it misses a cut that turns early, since the machine is heard throughout the second part. |
+
+An *answer* that is in flight just as the cut turns still counts in full. That needs both ways to work within one round trip. Demanding a second one would double the heartbeats at a hub just after an outage.
+The trial `spokes` was not run again.
