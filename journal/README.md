@@ -145,7 +145,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [collectives.md](collectives.md): one tree for every collective, and a check that ranks agree.
 - [crowded-cores.md](crowded-cores.md): why 64 surviving ranks on a slow core gave each other up, and did not join.
-- [dense-steps.md](dense-steps.md): what a step costs with 32 ranks on a core, why a quicker all-reduce does not help, and a patch that waits.
+- [dense-steps.md](dense-steps.md): what a step costs with 32 ranks on a core, why a quicker all-reduce does not help, and retransmissions without loss.
 - [starved-processes.md](starved-processes.md): asking the kernel whether a silent process only waits for a core, late refutations, and what waiting costs.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [exits.md](exits.md): a rank that exits right after its last call harms nobody.
@@ -188,6 +188,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
 - [cost-per-byte.md](cost-per-byte.md): where a byte's time goes, prefetching under the cipher, and a worker that sends for many peers.
+- [waking-workers.md](waking-workers.md): why phases got slower, when a worker pays, and what the ACKs of delivery ACKs cost.
 - [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.
 - [where-the-time-goes.md](where-the-time-goes.md): the night of 8,000 ranks phase by phase, beside its limit, and what to speed up.
 - [validating-paths.md](validating-paths.md): paths that drop large bursts or mark every packet, and addresses that last.

@@ -101,7 +101,7 @@ A lane used to drop a burst for which the socket had no room. That would have tu
 | reads | 553 (538-608) | 552 (519-605) | 0.45; 0.45 | 0.85 |
 | writes | 522 (410-703) | 362 (358-759) | 0.74; 1.07 | 0.85 |
 
-The one-core rows show only where the cores happened to be. **Phases seem 6% slower,** where the switches had shown 1%, and we do not know why. With a worker, the night uses 1.5 times the processor time.
+The one-core rows show only where the cores happened to be. **Phases seem 6% slower,** where the switches had shown 1%, which was [the cost of waking the worker](waking-workers.md). With a worker, the night uses 1.5 times the processor time.
 
 Encryption now adds nothing that shows to the night at 4 x 2 (0.667 s without it), and 5% at 3 x 8 (0.670). With 255 busy peers it adds nothing either: 8 steps of the all-to-all at 8 x 32 took 1.40 s (1.37-1.42) with it and 1.45 (1.35-1.48) without.
 But eight ranks shared each core there, which hides a small cost. Not measured were 2 x 14 after these changes, unencrypted reads on one core, AVX-512, and a real adapter.

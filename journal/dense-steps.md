@@ -1,7 +1,7 @@
 # What a step costs on a crowded core
 
 **The problem.** [With 32 ranks on a core](where-the-time-goes.md), the library took 25 ms for a rank and step, ranks that only waited took a third of it, and the all-reduce's result reached the last rank late.
-**[A patch](patches/dense-steps.patch) for 0ec8b0b1 takes a fifth off steps that last seconds, and about 6% off quick ones. It is not applied,** since it came too late for a whole run of CI, and [some tests failed](#what-is-left-to-check). No real cluster has run it.
+**Three changes took a fifth off steps that last seconds, and about 6% off quick ones. The first two are applied, and [the third was dropped](#what-became-of-the-patch).** No real cluster has run them.
 
 ## Method
 
@@ -98,12 +98,22 @@ A first run of eight steps for each variant also showed 10% for deactivating ses
   Saving all 18 needs a delivery ACK that its receiver's timer covers, which changes loss recovery.
 - **First contacts** were not made cheaper. These jobs have too few ranks to keep making 19 in a step.
 - **Waiting still costs 2 ms in 2 s,** and a slow step still 5 ms for each rank.
-- **Untraced:** slow surviving nights retransmitted 14,000 to 76,000 packets, with or without the patch, and plain ones under 700. So did one set of plain nights that ran first on a fresh machine.
 
-## What is left to check
+## Retransmissions without loss
 
-The two new tests of parts 1 and 3 fail without the patch. Part 2 changes no behaviour, and has none of its own. 10,000 fresh seeds of `sennit sim faults` were clean.
-Of 3,201 tests of the core, its faults and recovery, 3,119 passed, **46 failed**, and the rest were skipped, disabled or cut off. That machine lacked the Python package, which explains most of the failures that were read.
-They were not all read, and not run without the patch. **Six scenarios of `sim/tests/overload` are untraced, and part 3 may have caused them:** `heavy_loss_gives_up_live_peers`, `starved_gather_fails_on_some_seeds`,
-`long_cut_fails_peer_early`, `untraced_seed_breaks_promise` and both of `rare_seeds_give_up_live_peers`. Parts 1 and 2 do not touch the simulated code, and are commits of their own.
-Before it is applied it needs the linter, all of CI, the recorded check under load, and a surviving job on real crowded machines.
+Slow surviving nights retransmitted 14,000 to 76,000 packets, and plain ones under 700. The statistics showed why: nearly all had been dropped as too old.
+An introduction counted its age from its receiver's birth, so after a slow join it seemed almost 8.5 s old, and left that bound on its sender's clock. An echo tightens the bound, but a burst has its echo in its last packet.
+So if the first burst waited a moment for its reader, the other 43 packets were refused. Now data without a hello counts as sent after we opened the session, at both ends and not only at the one that introduced itself.
+
+| 8 x 64 on two busy Zen 5 cores, `--survive`, 12 steps, one run each, no LTO | dropped as too old | retransmitted | cuts of the window | s |
+|---|---|---|---|---|
+| before | 39,882 | 49,049 | 842 | 32.0 |
+| with this, and with [introductions that count from a barrier](late-introductions.md) | 50 | 2,477 | 6 | 32.0 |
+
+The two changes were not measured apart, except that this one's test loses 43 packets without it. **The time did not change,** on cores that others shared.
+
+## What became of the patch
+
+Parts 1 and 2 passed the tests of the core and of conformance. The rows of "The patch" include part 3, and the two were not timed again without it.
+Part 3 gained nothing that showed on top of them. With it, one of the 1,000 seeds of `Hubs/Seeds.BreakNoPromise` gave a live peer up. We did not trace whether it caused that or only drew it, and dropped it.
+The six scenarios of overload that had failed with it are those of open bugs. They fail when their seed *passes*, which any change of timing can bring about.
