@@ -150,6 +150,8 @@ class Membership {
   bool has_seen_job_fail() const { return !minority_.all_words().empty() && !minority_.overtaken(*view_, nullptr); }
   /// Whether this is a spare or a candidate whose slot is vacant, and is in touch with a member.
   bool is_awaited() const { return sponsor_ && view_ && (view_->is_elastic() || view_->is_vacant(self_.slot)); }
+  /// Whether this is a candidate that is in touch with no member.
+  bool seeks_sponsor() const { return standing_ == Standing::candidate && (!sponsor_ || is_sponsor_overdue_); }
   /// Whether this member leads those who want a change, and they are no quorum.
   bool leads_minority() const { return deciding() && voting_.parent == nullptr && !is_quorum(*view_, present_); }
   /// Whether the member is absent, and its last words are not known.
@@ -187,7 +189,6 @@ class Membership {
     return news_.revoked || wish_ == Wish::finish ||
            (view_->has_teams() && news_.spares.size() >= view_->roster.team_size);
   }
-  bool seeks_sponsor() const { return standing_ == Standing::candidate && (!sponsor_ || is_sponsor_overdue_); }
   SlotSet expected_spares() const;
   bool is_parent(const Member& member) const {
     return voting_.parent != nullptr ? *voting_.parent == member : sponsor_ == member;

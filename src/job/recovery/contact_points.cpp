@@ -119,7 +119,8 @@ Time ContactPoints::run(Time now) {
     last_inquiry_ = now;
     inquiry_gap_ = std::clamp(2 * inquiry_gap_, kRoundGap, kInformedRoundGap);
     inquire(local_);
-    if (inquires_at_root_ && root_ != local_ && root_.ip != Address{}.ip) inquire(root_);
+    // Thousands of spares may wait all night, and their sponsors tell them all that the root could.
+    if (inquires_at_root_ && membership_.seeks_sponsor() && root_ != local_ && root_.ip != Address{}.ip) inquire(root_);
     return now + inquiry_gap_;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;

@@ -60,6 +60,22 @@ TEST(Run, SpreadsRanksInBlocksOverLaunchersThatStartInAnyOrder) {
   for (const char* line : {"0 has 2", "1 has 3", "1 has 5", "2 has 6"}) EXPECT_THAT(result.output, HasSubstr(line));
 }
 
+TEST(Run, NumbersEachMachinesSparesAfterAllBlocks) {
+  const ShellResult result = job_script(R"(
+    sennit run -n 5 --nodes 2 --node-rank 1 --root $host:7000 --spares 2 -- \
+      sh -c 'echo $SENNIT_JOB_LOCAL_RANK is $SENNIT_JOB_RANK of $SENNIT_JOB_SIZE from $SENNIT_JOB_FIRST_SIZE')");
+  EXPECT_EQ(occurrences(result, " of 9 from 5"), 4) << result;
+  for (const char* line : {"0 is 3 ", "1 is 4 ", "2 is 7 ", "3 is 8 "}) EXPECT_THAT(result.output, HasSubstr(line));
+  EXPECT_THAT(shell("sennit run -n 4 --spares 1 --start-with 2 -- true").output, HasSubstr("excludes"));
+  EXPECT_THAT(shell("sennit run -n 4000 --nodes 4000 --spares 1000000 -- true").output, HasSubstr("at most"));
+}
+
+TEST(Run, StaysAsTheWitnessOfALargeJobThatHasSucceeded) {
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(job_script("sennit run -n 1000 --nodes 1000 --node-rank 1 --root $host:7000 -- true").status, 0);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, std::chrono::seconds(2));
+}
+
 TEST(Run, NamesRanksThatNeverArrive) {
   const ShellResult result = job_script(R"(
     JOIN_SECONDS=8 sennit run -n 4 -- sh -c '[ $SENNIT_JOB_RANK = 2 ] || exec job_rank ring')");

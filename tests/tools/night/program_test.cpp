@@ -31,6 +31,11 @@ nlohmann::json clean_report_of(const std::string& script) {
 
 TEST(Program, RunsAlone) { EXPECT_EQ(clean_report_of("sennit night --json --fraction 0.004")["steps"], 20); }
 
+TEST(Program, LogsEachStepOnce) {
+  const ShellResult result = shell("sennit run -n 2 -- sennit night --steps 3 --log-steps");
+  EXPECT_THAT(result.output, testing::ContainsRegex("^(night: step [012] took [0-9.]+ s\n){3}night on"));
+}
+
 TEST(Program, EveryPatternRunsOverAllThreeProvidersUnderLoss) {
   for (const char* pattern : {"night", "all-to-all", "chain", "phases"}) {
     const nlohmann::json report = clean_report_of(

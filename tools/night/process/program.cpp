@@ -9,6 +9,7 @@
 #include "night/plan/prng.hpp"
 #include "night/process/arguments.hpp"
 #include "night/process/progress_bar.hpp"
+#include "night/process/step_log.hpp"
 #include "night/process/usage.hpp"
 #include "night/rank.hpp"
 #include "night/timeline/recorder.hpp"
@@ -29,9 +30,10 @@ struct CheckpointKeeper {
 };
 
 void run_steps(const Options& options, const Pauses& pauses, Rank& rank, Library& library, Checkpoint& checkpoint,
-               std::optional<Recorder>& recorder, bool crash_half_way) {
+               std::optional<Recorder>& recorder, bool logs_steps, bool crash_half_way) {
   const std::uint32_t steps = options.warmup_steps + options.steps;
-  ProgressBar bar(library.place().rank == 0, steps);
+  ProgressBar bar(library.place().rank == 0 && !logs_steps, steps);
+  StepLog log(library.place().rank == 0 && logs_steps, rank.steps_done());
   CheckpointKeeper keeper{rank, checkpoint};
   std::vector<Library::Finished> finished;
   std::uint32_t paused_in_step = steps;
@@ -49,6 +51,7 @@ void run_steps(const Options& options, const Pauses& pauses, Rank& rank, Library
       for (const auto [token, size_bytes] : finished) rank.complete(token, size_bytes, now());
     }
     bar.update(rank.steps_done());
+    log.update(rank.steps_done());
   }
 }
 
@@ -62,6 +65,7 @@ Program::Program(CLI::App& app) : began_(now()), bytes_before_joining_(peak_resi
       ->check(up_to_an_hour);
   app.add_option("--sleep-ms", pauses_.sleep_ms, "In each step, also sleep for between a tenth of this and all of it")
       ->check(up_to_an_hour);
+  app.add_flag("--log-steps", logs_steps_, "Print the time of each step on standard error, as it ends");
   app.add_flag("--json", json_, "Report as one line of JSON");
 }
 
@@ -90,7 +94,7 @@ Report Program::run(std::string library_name, Library& library, Checkpoint& chec
   if (timeline_) recorder.emplace(options_, library, first_attempt ? began_ : now());
   Rank rank(options_, report.place, recorder ? static_cast<Backend&>(*recorder) : library, checkpoint);
   library.share_windows();
-  run_steps(options_, pauses_, rank, library, checkpoint, recorder,
+  run_steps(options_, pauses_, rank, library, checkpoint, recorder, logs_steps_,
             first_attempt && report.place.rank == crashing_rank_);
   totals.cpu = checkpoint.cpu;
 

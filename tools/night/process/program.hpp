@@ -30,7 +30,7 @@ class Program {
  private:
   Options options_;
   Pauses pauses_;
-  bool json_ = false, timeline_ = false;
+  bool json_ = false, timeline_ = false, logs_steps_ = false;
   int crashing_rank_ = -1;
   Time began_;
   std::uint64_t bytes_before_joining_;

@@ -22,14 +22,20 @@
 namespace sennit::tool {
 namespace {
 
+constexpr int kMostRanks = 1 << 24;
 constexpr Duration kLookupTimeout = std::chrono::seconds(30);
 // The other machines may be cut off or paused for 5 s, and then still need proof that our ranks have exited.
 constexpr Duration kLingerAfterFailure = std::chrono::seconds(6);
+// As a large job ends, its FINs overflow queues. A peer that has lost our last acknowledgement then waits out its
+// timeout, unless the witness still answers its next question. See journal/thousand-machines.md.
+constexpr Duration kLingerForEachRank = std::chrono::milliseconds(2), kLongestLinger = std::chrono::seconds(2);
 
 void check(const RunOptions& options) {
   if (options.node_rank >= options.nodes) throw CLI::ValidationError("--node-rank must be less than --nodes");
   if (options.first_size > options.ranks) throw CLI::ValidationError("-n is the largest size: at least --start-with");
   if (options.ranks < options.nodes) throw CLI::ValidationError("-n counts all machines' ranks: at least --nodes");
+  if (options.spares > (kMostRanks - options.ranks) / options.nodes)
+    throw CLI::ValidationError(fmt::format("a job has at most {} processes, --spares included", kMostRanks));
   if (options.nodes > 1 && options.join.empty() && (options.root.empty() || options.root.ends_with(":0"))) {
     throw CLI::ValidationError("--nodes needs --root HOST:PORT, a free UDP port of the machine with --node-rank 0");
   }
@@ -114,8 +120,8 @@ class EndReporter {
       : options_(options), settings_(settings), root_(std::move(root)), records_(records) {}
 
   void report(int rank, bool succeeded) try {
-    if (options_.ranks == 1) return;  // It never joins through the server.
-    const int index = rank - options_.first_rank_of(options_.node_rank);
+    if (options_.slots() == 1) return;  // It never joins through the server.
+    const auto index = static_cast<int>(std::ranges::find(slots_, rank) - slots_.begin());
     const auto record = bootstrap::RankRecord(bootstrap::RankRecord::location(records_, index)).read();
     if (record && !record->referral.members.empty()) return;  // A job that survives failures announces its own end.
     if (!departures_ && !std::exchange(tried_, true))
@@ -123,7 +129,7 @@ class EndReporter {
     if (!departures_) return;
     using Kind = bootstrap::Request::Kind;
     const bootstrap::RankAddress process{.incarnation = record ? record->incarnation : 0};
-    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.ranks), process},
+    departures_->report({static_cast<bootstrap::Rank>(rank), static_cast<std::uint32_t>(options_.slots()), process},
                         record ? record->referral.job : 0, options_.job_name(),
                         record && !succeeded ? Kind::failed : Kind::ended);
   } catch (const Error&) {
@@ -138,6 +144,7 @@ class EndReporter {
   }
 
   const RunOptions& options_;
+  const std::vector<int> slots_ = options_.own_slots();
   Settings settings_;
   const std::string root_;
   const FileDescriptor& records_;
@@ -148,36 +155,45 @@ class EndReporter {
 void start_ranks(const RunOptions& options, const std::string& root, const Settings& settings,
                  const std::string& witness, const FileDescriptor& records, Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
-  const int first = options.first_rank_of(options.node_rank);
-  for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
+  const std::vector<int> slots = options.own_slots();
+  const int first_size = options.spares != 0 ? options.ranks : options.first_size;
+  for (int index = 0; index < std::ssize(slots); ++index) {
+    const int rank = slots[index];
     // The ranks are not the terminal's foreground group, so reading it would stop them.
     ProcessSpec spec{.command = options.command, .keeps_input = rank == 0 && isatty(STDIN_FILENO) == 0};
     const auto set = [&](const char* name, const auto& value) {
       spec.variables.push_back(fmt::format("{}={}", name, value));
     };
     set(bootstrap::kRankVariable, rank);
-    set(bootstrap::kSizeVariable, options.ranks);
+    set(bootstrap::kSizeVariable, options.slots());
     set(bootstrap::kRootVariable, root);
     set(bootstrap::kNameVariable, options.name);
     set(bootstrap::kReplacesVariable, options.join);
     set(bootstrap::kRecordVariable,
-        bootstrap::RankRecord::location(records, rank - first) + bootstrap::record_owner(rank, options.ranks));
+        bootstrap::RankRecord::location(records, index) + bootstrap::record_owner(rank, options.slots()));
     set(bootstrap::kKeyVariable, settings.key);
     set(bootstrap::kLauncherNetworkVariable, tcp::is_selected(settings) ? "tcp" : "udp");
     set(fabric::Witness::kLauncherVariable, witness);
-    set("SENNIT_JOB_LOCAL_RANK", rank - first);
-    if (options.first_size != 0) set(bootstrap::kFirstSizeVariable, options.first_size);
+    set("SENNIT_JOB_LOCAL_RANK", index);
+    if (first_size != 0) set(bootstrap::kFirstSizeVariable, first_size);
     if (options.begins) set(bootstrap::kBeginVariable, 1);
     if (!options.has_other_machines()) set(bootstrap::kBeginVariable, bootstrap::kBeginsAlone);
     if (!options.join.empty()) set(bootstrap::kBeginVariable, 0);
     if (!options.notice.empty()) set(bootstrap::kNoticeVariable, options.notice);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
-    if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
-    supervisor.start(rank, std::move(spec), bootstrap::RankRecord::location(records, rank - first));
+    if (options.pin) spec.cpu = cpus[index % cpus.size()];
+    supervisor.start(rank, std::move(spec), bootstrap::RankRecord::location(records, index));
   }
 }
 
 }  // namespace
+
+std::vector<int> RunOptions::own_slots() const {
+  std::vector<int> own;
+  for (int rank = first_rank_of(node_rank); rank < first_rank_of(node_rank + 1); ++rank) own.push_back(rank);
+  for (int spare = 0; spare < spares; ++spare) own.push_back(ranks + node_rank * spares + spare);
+  return own;
+}
 
 int run_ranks(RunOptions options, const FileDescriptor& records) {
   check(options);
@@ -190,7 +206,7 @@ int run_ranks(RunOptions options, const FileDescriptor& records) {
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
-    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks, options.job_name());
+    server.emplace(fabric, bootstrap_server_address(options, fabric), options.slots(), options.job_name());
   }
   const Secret key = job_key(settings);
   fabric::EndpointTable endpoints(key);
@@ -201,13 +217,15 @@ int run_ranks(RunOptions options, const FileDescriptor& records) {
   start_ranks(options, root, settings, fabric::Witness::name_for(endpoints), records, supervisor);
   std::optional<EndReporter> ends(std::in_place, options, settings, root, records);
   const int status = supervisor.wait([&] { witness.sweep_now(); }, [&](int rank, bool ok) { ends->report(rank, ok); });
+  const Time stay_until = now() + std::min(options.slots() * kLingerForEachRank, kLongestLinger);
   options.has_other_machines() ? views.publish_ended() : views.remove_ended();
   // Ranks that are still starting elsewhere are told as the server closes that ours will never come.
   if (server && server->has_started_a_job()) {
     ends.reset();
     server.reset();
   }
-  if (supervisor.saw_failure() && options.has_other_machines()) supervisor.linger(kLingerAfterFailure);
+  if (options.has_other_machines())
+    supervisor.linger(supervisor.saw_failure() ? kLingerAfterFailure : stay_until - now());
   ends.reset();
   server.reset();
   supervisor.await_descendants();
@@ -220,7 +238,7 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   const auto options = std::make_shared<RunOptions>();
   app.add_option("-n,--ranks", options->ranks, "Ranks in the whole job, spread over the machines in blocks")
       ->required()
-      ->check(CLI::Range(1, 1 << 24));
+      ->check(CLI::Range(1, kMostRanks));
   app.add_option("--name", options->name,
                  "The job's name, which all its machines have and no other job has; needed with --nodes and --join");
   app.add_option("--nodes", options->nodes, "Machines, each of which runs this command")->check(CLI::PositiveNumber);
@@ -233,6 +251,9 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("--start-with", options->first_size,
                  "Start the job with this many of its ranks; the others are spares, and their machines may come later")
       ->check(CLI::PositiveNumber);
+  app.add_option("--spares", options->spares, "Also start this many spares on each machine, beyond the ranks of -n")
+      ->check(CLI::Range(0, kMostRanks))
+      ->excludes("--start-with");
   app.add_flag(
          "--begin", options->begins,
          "Begin a job that has spares, on machine 0; without it, its ranks only join the running job of that name")

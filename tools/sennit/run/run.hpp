@@ -10,6 +10,7 @@ struct RunOptions {
   int nodes = 1;
   int node_rank = 0;
   int first_size = 0;
+  int spares = 0;  ///< On each machine, beyond `ranks`.
   bool begins = false;
   std::string notice = bootstrap::process_environment(bootstrap::kNoticeVariable);
   std::string root{};
@@ -25,6 +26,9 @@ struct RunOptions {
 
   /// Blocks that differ by at most one rank, the larger ones first.
   int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
+  int slots() const { return ranks + nodes * spares; }
+  /// This machine's block, and then its spares, which come after all blocks.
+  std::vector<int> own_slots() const;
   const std::string& given_root() const { return join.empty() ? root : join; }
   bool has_other_machines() const { return nodes > 1 || !join.empty(); }
   bootstrap::JobName job_name() const { return bootstrap::hash_of_name(name); }

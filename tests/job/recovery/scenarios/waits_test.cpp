@@ -289,4 +289,20 @@ END
       trial one other
       trial "" ""; has + SENNIT_JOB_NAME
     )sh"},
+
+    // Every machine has a spare. The second machine watches the root, and the third has no business there.
+    {.name = "waiting_spares_leave_root_alone", .script = R"sh(
+      source "$project/tests/providers/scenarios/site.sh"
+      export NETLAB=${NETLAB:-lab}
+      lab 3
+      control switch nft "add counter bridge lab strays
+        add rule bridge lab cut ip saddr $(netlab addr 2) ip daddr $(netlab addr 0) udp dport 7000 counter name strays"
+      WANTED=3 STOP=stop machines 3 7000 60 -n 3 --spares 1 --begin -- elastic_rank >>"$log" 2>&1
+      control await 40 3 'of 3: epoch 0'
+      is_quiet() { local before=$(strays); sleep 3; ((before > 0 && $(strays) == before)); }
+      must within 30 is_quiet
+      touch stop
+      for launcher in ${launchers[@]}; do must wait $launcher; done
+      has 3 'finished in epoch 0'
+    )sh"},
 };
