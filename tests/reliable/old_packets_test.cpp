@@ -204,6 +204,23 @@ TEST_P(OldPackets, AnIntroductionThatCountsFromAnUnknownBarrierCostsOneRoundTrip
   EXPECT_TRUE(a.endings.empty());
 }
 
+// Its grant ends before what has been sent since, as if a request for more were unanswered.
+TEST_P(OldPackets, ALateAckInAnIdleSessionHoldsNoRequestUp) {
+  std::deque<Packet> late;
+  wire.state = [&](const Side& from, Packet& packet) {
+    if (&from == &b) late = {packet};
+    return 20us;
+  };
+  ASSERT_TRUE(deliver(a, b, 100));
+  wire.run(a, b, 10ms);
+  wire.state = Wire{}.state;
+  ASSERT_TRUE(deliver(a, b, 2 << 20));
+  wire.run(a, b, 1s);
+  a.incoming = late;
+  wire.run(a, b, 10us);
+  EXPECT_TRUE(deliver(a, b, 100'000, 10ms));
+}
+
 TEST_P(OldPackets, CrossingIntroductionsLoseNothing) {
   a.named = b.incarnation;
   b.named = a.incarnation;

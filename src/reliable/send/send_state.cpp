@@ -26,7 +26,6 @@ SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitt
       jitter_(&jitter),
       sent_(start),
       limit_(start),
-      told_demand_(start),
       timestamp_(wire::timestamp_of(now)),
       progressed_at_(now),
       rtt_(network.typical_rtt().as_guess()) {}

@@ -112,7 +112,10 @@ class SendState {
   std::uint32_t carried() const { return carried_; }
   std::uint64_t unused_grant() const;
   /// Call when trays have been sent under the grant.
-  void spend_grant() { limit_ = told_demand_ = std::min(limit_, stream.end()); }
+  void spend_grant() {
+    limit_ = std::min(limit_, stream.end());
+    told_demand_ = 0;
+  }
 
   // For the short path.
 
@@ -167,8 +170,8 @@ class SendState {
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
-  wire::Offset told_demand_ = 0;
-  wire::Offset spread_end_ = 0;  ///< The end of the last bytes that were given to lanes.
+  wire::Offset told_demand_ = 0;  ///< The end of the backlog for which we have asked a grant, or 0 if we have not.
+  wire::Offset spread_end_ = 0;   ///< The end of the last bytes that were given to lanes.
   /// The end of the backlog as of our last ACK frame, if that said that we are sending by lanes. Otherwise 0.
   wire::Offset told_spread_ = 0;
   /// The offset up to which the stream had been sent when a turn last left in a bundle.
