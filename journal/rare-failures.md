@@ -18,3 +18,10 @@ Every failure's output was kept and traced. No test is retried, and none was dis
 
 For the second I also weighed ending the `resize` without dismissing anybody. That costs a recovery, and would break the rule that the ranks which `should_resize` has found do leave.
 My first two versions of its test passed without the mend, since `restore` had put a copy on the first leaver's own disk, or `resize` on one that stayed.
+
+Two more came from running the tests in a network of their own, which CI does not do.
+
+| test | cause | mend |
+|---|---|---|
+| `head_node_under_other_mpis`, under MPICH | The test did not choose MPICH's libfabric module, so it had run over UCX and shown nothing. Over Sennit it failed every time. **The library** knew only the older name of the variable in which MPICH's launcher names the host, and so a head node took its outward adapter. | The test chooses the module, and the library reads `PMI_HOSTNAME`. |
+| both cases of that test, once and at the same moment | The launcher found "no route to host" after 3 s, while hundreds of other namespaces came and went. The likely cause is that the kernel had not yet started the switch's ports, which it does from a queue that all namespaces share. That was not proven. | `netlab up` returns only once the ports forward. |

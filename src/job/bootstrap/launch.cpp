@@ -113,7 +113,7 @@ Launch read_launch(const Environment& environment) {
     if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = read_slurm_step(environment);
     launch.pmix = has("PMIX_NAMESPACE");
     launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
-    for (const char* own_name : {"PMIX_HOSTNAME", "MPIR_CVAR_CH3_INTERFACE_HOSTNAME"}) {
+    for (const char* own_name : {"PMIX_HOSTNAME", "PMI_HOSTNAME", "MPIR_CVAR_CH3_INTERFACE_HOSTNAME"}) {
       if (has(own_name)) launch.hosts.push_back(environment(own_name));
     }
   }

@@ -18,7 +18,7 @@ static const sennit::test::Scenarios kTable{
       source "$here/site.sh"
       lab 2; dead_end 0 out 192.0.2.2/24 192.0.2.1; own_names_at_loopback
       control g++ -std=c++20 -I"${!version}/include" "$here/mpi_load.cpp" -o load -L"${!version}/lib" -lmpi
-      if [[ $version == MPICH ]]; then launcher=(mpich "$MPICH"); else launcher=(open-mpi-5 "$OPEN_MPI_5" --mca pml cm --mca mtl ofi --mca btl self); fi
+      if [[ $version == MPICH ]]; then launcher=(mpich "$MPICH" -genv MPIR_CVAR_CH4_NETMOD ofi); else launcher=(open-mpi-5 "$OPEN_MPI_5" --mca pml cm --mca mtl ofi --mca btl self); fi
       logged timeout 40 "$netlab" "${launcher[@]}" -np 4 env FI_PROVIDER=sennit "$tmp/load" rounds 1
       has 1 ^finished
     )sh"},
