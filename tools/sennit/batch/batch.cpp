@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 
 /// What srun gets to pass the last output on and to end. It would wait for a lost node until Slurm finds that down.
 constexpr Duration kTimeForSrunToEnd = 3s;
+/// After this the program starts although a guard has not, as on a node that is lost already.
+constexpr Duration kTimeForGuardsToStart = 10s;
 constexpr int kBetweenLooksMs = 100;
 
 struct BatchOptions {
@@ -49,17 +51,20 @@ void withdraw_words_for_first_run() {
   for (const char* word : {"SENNIT_MAY_START_FRESH", "SENNIT_MAY_LACK_DISKS"}) unsetenv(word);
 }
 
-/// The step that runs `guard_batch_host` on each node.
+/// The step that runs `guard_batch_host` on each node. It has started before the program's does, so that no work goes
+/// unguarded, and no node is asked to launch two steps at once: a slurmd of 22.05 has died amid that.
 class Guards {
  public:
   Guards(const SlurmJob& job, Duration between_looks, int requeues) {
     if (job.first_nodes() == 1) return;  // Slurm requeues a job that has no node left.
     std::vector<std::string> srun = job.on_each_node("guard");
-    srun.insert(srun.end(), {"--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=all"});
+    srun.insert(srun.end(), {"--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=all", "--output=all"});
     step_.emplace(with_own_command(srun, {"batch", "--requeues", std::to_string(requeues), "--guard",
                                           bootstrap::process_environment("SLURMD_NODENAME"), "--every",
                                           std::to_string(to_seconds(between_looks))}),
-                  Child::Streams{.input = input_.reading.get()}, kWhereSlurmIs);
+                  Child::Streams{.input = input_.reading.get(), .output = output_.writing.get()}, kWhereSlurmIs);
+    output_.writing = {};
+    await_lines(job.first_nodes());
   }
   Guards(const Guards&) = delete;
   ~Guards() {
@@ -67,7 +72,16 @@ class Guards {
   }
 
  private:
-  Pipe input_ = Pipe::open();
+  void await_lines(std::size_t count) const {
+    for (const Time deadline = now() + kTimeForGuardsToStart; count != 0 && now() < deadline;) {
+      if (pollfd readable{output_.reading.get(), POLLIN, 0}; poll(&readable, 1, kBetweenLooksMs) <= 0) continue;
+      char letter = 0;
+      if (read(output_.reading.get(), &letter, 1) != 1) return;
+      count -= letter == '\n';
+    }
+  }
+
+  Pipe input_ = Pipe::open(), output_ = Pipe::open();
   std::optional<Child> step_;
 };
 

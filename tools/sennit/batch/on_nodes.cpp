@@ -50,6 +50,8 @@ int run_task(std::vector<std::string> command, int restarts) {
 void guard_batch_host(const std::string& batch_host, Duration between_looks, int most_requeues) {
   std::signal(SIGTERM, [](int) {});  // Notice goes to all steps. It only ends the wait.
   const SlurmJob job;
+  std::puts("guarding");
+  std::fflush(stdout);
   // The later nodes ask ever more rarely, so that a job of any size costs Slurm about the same.
   const long place = std::strtol(process_environment("SLURM_NODEID").c_str(), nullptr, 10);
   const timespec pause = to_timespec(between_looks * (place != 0 ? place : static_cast<long>(job.first_nodes())));

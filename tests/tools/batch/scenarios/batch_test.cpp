@@ -52,6 +52,7 @@ static const Scenarios kTable{
       . "$here/slurm.sh"
       cluster 2
       start_farm 1000 --nodes 2
+      is "$(slurm squeue --noheader --steps 1.0 --Format StepName:0)" guard
       control slurm scancel 1
       ends CANCELLED 0
     )sh"},
