@@ -54,7 +54,7 @@ COMPLETED would be wrong in the second case, since nobody knows what the dead ra
 
 - Three trials ended as FAILED without output in their second run. The test had released the job within the second of its requeue, and Slurm's nodes then refuse it as revoked.
 - A process that has notice as its job finishes still exits with 75 if its machine's own disk has files, since that status is the only word that the disk must be kept. `sennit batch` knows that the job has finished, and gives 0.
-- A batch host that is lost before the guards have started, in the job's first second, still leaves the job RUNNING.
+- A batch host that is lost before the guards have started, in the job's first second, still leaves the job RUNNING. The program has not begun by then.
 - A job under ULFM that had gone on without a node was killed, and requeued, once Slurm found that node down: its daemons are one step, which Open MPI starts without `--no-kill`. `sennit mpirun` now adds that.
 - A batch host that came back while its earlier run still lived was given the next run, and Slurm held the job as `launch failed`. That was seen once, with the hold of two minutes cut short, and was not traced.
 - Only Slurm 22.05 was tried, and without cgroups or accounting.
