@@ -1,7 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
-#include <deque>
+#include <memory>
 #include <vector>
 
 namespace sennit {
@@ -12,7 +13,7 @@ template <class T>
 class Pool {
  public:
   T& take() {
-    if (free_.empty()) free_.push_back(&all_.emplace_back());
+    if (free_.empty()) free_.push_back(all_.emplace_back(std::make_unique<T>()).get());
     T& object = *free_.back();
     free_.pop_back();
     ++lent_;
@@ -27,16 +28,23 @@ class Pool {
   void trim() {
     if (lent() == 0) *this = {};
   }
+  /// Frees the objects that are not lent, if they outnumber the others by more than `slack`.
+  void shrink(std::size_t slack) {
+    if (free_.size() <= lent_ + slack) return;
+    std::ranges::sort(free_);
+    std::erase_if(all_, [this](const auto& object) { return std::ranges::binary_search(free_, object.get()); });
+    free_.clear();
+  }
   std::size_t lent() const { return lent_; }
 
   /// Calls `visit(object)` for every object, lent or not.
   template <class Visit>
   void for_each(Visit visit) {
-    for (T& object : all_) visit(object);
+    for (std::size_t index = 0; index < all_.size(); ++index) visit(*all_[index]);
   }
 
  private:
-  std::deque<T> all_;
+  std::vector<std::unique_ptr<T>> all_;
   std::vector<T*> free_;
   std::size_t lent_ = 0;
 };

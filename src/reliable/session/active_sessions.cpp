@@ -120,6 +120,8 @@ bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
   active.session->received = active.in.reassembly.in_order();
   give_back(active);
   pool_.trim();
+  // A hub is seldom quite idle. But the queue for grants may point to sessions that have been given back.
+  if (grants_.waiting() == 0) pool_.shrink(most_waiters_ / 32);
   return true;
 }
 
