@@ -14,9 +14,10 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// A turn has three messages, each after a silence that ends the polling of its session, but for the last.
-constexpr std::array kWays = {"any source, by its flag", "a named source", "a session that is still polled"};
-constexpr std::array<Clock::duration, 3> kDue = {3ms, 5ms, 5020us};
+// A turn has four messages, each after a silence that ends the polling of its session, but for the last.
+constexpr std::array kWays = {"any source, with cold caches", "any source, by its flag", "a named source", "a session that is still polled"};
+constexpr std::array<Clock::duration, kWays.size()> kDue = {2ms, 4ms, 6ms, 6020us};
+using Times = std::array<std::vector<Clock::duration>, kWays.size()>;
 constexpr Clock::duration kTurn = 8ms, kPostedAhead = 5us;
 constexpr sennit::Tag kStamp = 1, kToSelf = 2;
 
@@ -51,11 +52,11 @@ void send_in_turn(sennit::Job& job, Clock::time_point start) {
 }
 
 void time_turn(sennit::Job& job, sennit::Peer sender, Clock::time_point start,
-               std::array<std::vector<Clock::duration>, 3>& times) {
+               Times& times) {
   for (std::size_t way = 0; way < kWays.size(); ++way) {
     poll_until(job, start + kDue[way] - kPostedAhead);
     Clock::time_point stamp;
-    finish(job, job.endpoint().receive(way == 0 ? sennit::kAnyPeer : sender, kStamp, sennit::bytes_of(stamp)));
+    finish(job, job.endpoint().receive(way < 2 ? sennit::kAnyPeer : sender, kStamp, sennit::bytes_of(stamp)));
     times[way].push_back(Clock::now() - stamp);
   }
 }
@@ -77,7 +78,7 @@ int main(int argc, char** argv) try {
   job.world().broadcast(sennit::bytes_of(start), 0);
   pin_to(cores[job.rank() == 0 ? 0 : 1]);
   if (job.rank() != 0) job.endpoint().watch(sennit::Peer(0)).check();  // As a rank in an exchange would be watching.
-  std::array<std::vector<Clock::duration>, 3> times;
+  Times times;
   for (int round = 0; round <= rounds; ++round) {
     if (round == 1) times = {};  // The first round has opened the sessions.
     for (int sender = 1; sender < job.size(); ++sender, start += kTurn) {

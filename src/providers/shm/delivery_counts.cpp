@@ -26,6 +26,7 @@ bool UnconfirmedPushes::take_any(CountInFrame count) {
   } else {
     // It has crossed one of ours, and no other is likely to follow soon.
     prompt_replies_ = 0;
+    crossed_ = any_awaited_;
     if (any_awaited_) look_from_ = Time{};
   }
   return confirm(count);

@@ -97,6 +97,9 @@ class UnconfirmedPushes {
     confirm_next(false);
     return true;
   }
+  /// Whether the caller has been waiting for just this count since its message crossed one of the peer's. The message
+  /// that brings it then belongs to the next exchange, for which no receive can have been posted yet.
+  bool ends_exchange(std::uint32_t pushes_read) const { return crossed_ && pushes_read == pushed_; }
   /// Call while there is time to spare.
   bool take_kept() { return !std::exchange(has_kept_, false) || confirm(kept_); }
 
@@ -117,7 +120,7 @@ class UnconfirmedPushes {
   /// Call when all is confirmed.
   void settle() {
     look_from_ = kNever;
-    any_awaited_ = has_kept_ = false;
+    any_awaited_ = has_kept_ = crossed_ = false;
   }
   [[gnu::noinline]] bool take_any(CountInFrame count);
   /// The count may be older than one that `look` has seen.
@@ -140,6 +143,7 @@ class UnconfirmedPushes {
   std::uint64_t prompt_replies_ = 0;
   CountInFrame kept_{};
   bool has_kept_ = false, any_awaited_ = false;
+  bool crossed_ = false;  ///< Whether a message has come that did not confirm an awaited one of ours.
 };
 
 }  // namespace sennit::shm

@@ -109,7 +109,7 @@ bool RecordWriter::push_lines(const PushedMessage& message, ConstBytes prelude, 
   const auto write_fields = [&](std::byte* body) { write_pushed_fields(body, message, bounced, count); };
   const BounceReference reference = bounced ? copy_to_pool(payload) : BounceReference{};
   const ConstBytes rest = bounced ? bytes_of(reference) : payload;
-  last_bounced_bytes_ = bounced ? payload.size() : 0;
+  last_bounced_bytes_ = bounced && payload.size() < kLeastStreamed ? payload.size() : 0;
   // A draft could be read back only once the stores before it had reached their lines, which are the peer's.
   if (prelude.empty() && bounced) {
     ring_.publish_line(sizeof(PushedFields) + sizeof reference, [&](std::byte* body) {
