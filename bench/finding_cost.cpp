@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 // A turn has four messages, each after a silence that ends the polling of its session, but for the last.
-constexpr std::array kWays = {"any source, with cold caches", "any source, by its flag", "a named source", "a session that is still polled"};
+constexpr std::array kWays = {"any source, with cold caches", "any source, by its flag", "a named source",
+                              "a session that is still polled"};
 constexpr std::array<Clock::duration, kWays.size()> kDue = {2ms, 4ms, 6ms, 6020us};
 using Times = std::array<std::vector<Clock::duration>, kWays.size()>;
 constexpr Clock::duration kTurn = 8ms, kPostedAhead = 5us;
@@ -51,8 +52,7 @@ void send_in_turn(sennit::Job& job, Clock::time_point start) {
   }
 }
 
-void time_turn(sennit::Job& job, sennit::Peer sender, Clock::time_point start,
-               Times& times) {
+void time_turn(sennit::Job& job, sennit::Peer sender, Clock::time_point start, Times& times) {
   for (std::size_t way = 0; way < kWays.size(); ++way) {
     poll_until(job, start + kDue[way] - kPostedAhead);
     Clock::time_point stamp;

@@ -3,6 +3,8 @@
 **The aim:** level with the best of UCX, Open MPI and libfabric on 8-byte latency and on 8-byte and 4 KB rates.
 [The result](first-version.md#one-host): on Intel, ahead at 4 KB and two thirds of the best at 8 bytes; on AMD, behind in every test.
 
+[The lean local path](local-path.md) came later, and has today's figures.
+
 ## Measuring on a busy virtual machine
 
 The same binary gave 0.44 or 0.62 µs as the host moved the cores, and 9 or 5 M/s, probably as their other hardware threads

@@ -111,7 +111,8 @@ bool RecordReader::receive_lines(Errc& close_reason) {
       payload = bounced_payload(body, word);
       if (payload.data() == nullptr) break;
     }
-    const bool is_early = bytes == 0 && our_pushes_.ends_exchange(load_once<std::uint32_t>(body + offsetof(PushedFields, pushes_read)));
+    const bool is_early =
+        bytes == 0 && our_pushes_.ends_exchange(load_once<std::uint32_t>(body + offsetof(PushedFields, pushes_read)));
     if (!take_count(body, word, close_reason)) break;
     if (is_early && our_pushes_.empty()) return true;  // The next poll takes it.
     const Reception reception = hand_over(body, word, payload);

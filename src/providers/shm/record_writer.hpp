@@ -107,7 +107,8 @@ class RecordWriter {
   UnconfirmedPushes unconfirmed_;
   BouncePool::Lease lease_;
   bool blocked_ = false;
-  std::size_t last_bounced_bytes_ = 0;  ///< The size of the last push that went through the pool and our cache, until a reply.
+  std::size_t last_bounced_bytes_ =
+      0;  ///< The size of the last push that went through the pool and our cache, until a reply.
   std::uint32_t copies_made_ = 0;
   std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
   SingleCopyGate gate_;
