@@ -128,7 +128,7 @@ void attack(Input input) {
     switch (choice / 2 % 8) {
       case 0:         party.scribble(input); break;
       case 1:         party.application().forge(input); break;
-      case 2:         party.application().replace_region([](ConstBytes) {}); break;
+      case 2:         party.application().replace_region(); break;
       case 3: case 4: party.step(); break;
       default:        party.application().post(input);
     }
