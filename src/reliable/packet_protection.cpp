@@ -36,11 +36,7 @@ void PacketProtection::seal(Bytes to, std::size_t packet_bytes, const wire::Head
     offset += piece.size();
     return piece;
   };
-  // A payload that had to be copied is likely to be followed by one that comes from just behind it.
-  const SentRecord* record = to.size() > packet_bytes ? &stream.record_at(header.offset) : nullptr;
-  const std::byte* ahead =
-      record != nullptr && record->changing ? record->payload.data() + record->payload.size() : nullptr;
-  state.out.seal(to, packet_bytes, header, number, frame_bytes, next_piece, ahead);
+  state.out.seal(to, packet_bytes, header, number, frame_bytes, next_piece);
 }
 
 }  // namespace sennit::reliable

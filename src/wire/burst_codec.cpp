@@ -22,9 +22,9 @@ BurstCodec::BurstCodec(const Secret& job_key, const KeyName& name)
       key_id_(mix(name.sender_nonce + mix(name.receiver_nonce + mix(name.sender_incarnation))) | 1) {}
 
 void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
-                         std::span<const std::byte* const> bodies, const std::byte* ahead) const {
+                         std::span<const std::byte* const> bodies) const {
   if (key_) {
-    const PacketRun run = full_packets(packets, packet_bytes, bodies.size(), ahead);
+    const PacketRun run = full_packets(packets, packet_bytes, bodies.size(), nullptr);
     if (run.count != 0) key_.seal(run, number, bodies.first(run.count));
     if (run.count != bodies.size())
       key_.seal(packet_at(packets, packet_bytes, run.count), number + run.count, bodies.back());

@@ -4,7 +4,7 @@
 // so a loss costs only that packet. In both directions packets lie back to back, and only the last may be short.
 //
 // A *train* is a run of full packets that hold nothing but new, consecutive stream bytes, and that differ only in
-// offset and number. Nearly all of a burst is one. `ahead` is always as in `PacketRun`.
+// offset and number. Nearly all of a burst is one.
 #pragma once
 
 #include <bit>
@@ -49,7 +49,7 @@ class BurstCodec {
   /// byte once, so the packets are intact even if those are changing.
   template <class NextPiece>
   void seal(Bytes to, std::size_t packet_bytes, Header header, std::uint64_t number, std::size_t frame_bytes,
-            NextPiece next_piece, const std::byte* ahead = nullptr) const {
+            NextPiece next_piece) const {
     std::array<const std::byte*, kMostSealed> bodies;  // NOLINT(*-member-init): only the first `count` are read.
     std::size_t count = 0;
     ConstBytes piece;
@@ -68,17 +68,17 @@ class BurstCodec {
         header.offset += size;
       }
     }
-    protect(to, packet_bytes, number, std::span(bodies).first(count), ahead);
+    protect(to, packet_bytes, number, std::span(bodies).first(count));
   }
 
   /// Verifies, and decrypts in place, the first packet and those after it that are of its session and bring no hello.
+  /// `ahead` is as in `PacketRun`.
   Opened open(Bytes packets, std::size_t packet_bytes, const std::byte* ahead = nullptr) const;
 
  private:
   static constexpr std::size_t kMostSealed = 128;  // The largest burst of the smallest packets.
 
-  void protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number, std::span<const std::byte* const> bodies,
-               const std::byte* ahead) const;
+  void protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number, std::span<const std::byte* const> bodies) const;
   /// Returns a bit for each packet that is damaged.
   std::uint64_t verify(Bytes packets, std::size_t packet_bytes, std::size_t count, const std::byte* ahead) const;
 

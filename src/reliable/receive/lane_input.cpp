@@ -93,12 +93,10 @@ wire::Opened LaneInput::open_arrival(const Slot& slot) {
   const Bytes first = arrival.bytes.first(
       arrival.packet_bytes != 0 ? std::min(arrival.packet_bytes, arrival.bytes.size()) : arrival.bytes.size());
   if (arrival.bounced || first.size() < wire::Header::kBytes || !wire::belongs_to_session(first)) return {};
-  const wire::Header header = wire::read_header(first, slot.place.offset);
+  const wire::Header header = wire::read_header(first, 0);
   const auto known = std::ranges::find(slot.codecs, header.session_id, &SessionCodec::session_id);
   if (known == slot.codecs.end() || header.session_id == 0 || header.has_hello) return {};
-  const std::uint64_t further = header.offset - slot.place.offset;
-  const bool is_placed = header.session_id == slot.place.session_id && further < slot.place.room.size();
-  return known->codec.open(arrival.bytes, first.size(), is_placed ? &slot.place.room[further] : nullptr);
+  return known->codec.open(arrival.bytes, first.size());
 }
 
 std::optional<Duration> LaneInput::receive(Time now) {
@@ -214,7 +212,6 @@ void LaneInput::set_taken_free() {
   copies_.join();
   for (const Collected& taken : taken_) {
     lanes_[taken.lane].slots[taken.slot].codecs = codecs_;
-    lanes_[taken.lane].slots[taken.slot].place = input_.last_place;
     lanes_[taken.lane].states[taken.slot].store(State::free, std::memory_order_release);
   }
   taken_.clear();

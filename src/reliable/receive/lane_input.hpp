@@ -65,8 +65,7 @@ class LaneInput final : public lanes::Work {
   struct Slot {
     Arrival arrival;
     wire::Opened opened;
-    Codecs codecs;             ///< Those of the sessions that had last sent by lanes when the slot was set free.
-    PacketInput::Place place;  ///< As it was then.
+    Codecs codecs;  ///< Those of the sessions that had last sent by lanes when the slot was set free.
   };
   struct alignas(lanes::kApart) Lane {
     std::array<std::atomic<State>, kSlotsInLane> states{};

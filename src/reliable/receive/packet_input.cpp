@@ -75,7 +75,6 @@ std::size_t PacketInput::Run::take_train(ConstBytes packets, std::size_t packet_
     done += std::max<std::size_t>(left_to_lane, 1);
   }
   Reassembly& reassembly = active_.in.reassembly;
-  if (active_.in.spread) rx_.last_place = {active_.ids.incoming, reassembly.in_order() + bytes, reader_.room_ahead()};
   if (wire::wraps({reassembly.in_order(), reassembly.in_order() + bytes})) ++rx_.statistics_.offset_wraps;
   reassembly.pass(bytes);
   sample_.new_bytes += bytes;

@@ -49,13 +49,6 @@ class PacketInput {
   FromLane from_lane;
   /// The session whose peer has last been seen to send by lanes, until `LaneInput` resets it to 0.
   std::uint64_t spread_session = 0;
-  /// Where such a session's stream was last landing, from an offset on. It is only good for prefetching.
-  struct Place {
-    std::uint64_t session_id = 0;
-    wire::Offset offset = 0;
-    ConstBytes room;
-  };
-  Place last_place;
 
  private:
   TransportClient& client_;
