@@ -78,7 +78,8 @@ class BurstCodec {
  private:
   static constexpr std::size_t kMostSealed = 128;  // The largest burst of the smallest packets.
 
-  void protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number, std::span<const std::byte* const> bodies) const;
+  void protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
+               std::span<const std::byte* const> bodies) const;
   /// Returns a bit for each packet that is damaged.
   std::uint64_t verify(Bytes packets, std::size_t packet_bytes, std::size_t count, const std::byte* ahead) const;
 

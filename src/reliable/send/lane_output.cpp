@@ -39,13 +39,13 @@ bool LaneBurst::gather(SendStream& stream) {
   return false;
 }
 
-bool LaneOutput::has_use(std::uint64_t backlog, Time now) {
-  if (!provider_has_lanes_ || (backlog < kTimesMoreWithoutWorkers * least_bytes_ && !crew_.has_idle_cores(now)))
-    return false;
-  return ring_ || open();
+bool LaneOutput::suits(std::uint64_t backlog, Time now) {
+  return backlog >= (now < shares_until_ ? 2 : 1) * least_bytes_ && provider_has_lanes_ &&
+         (backlog >= kTimesMoreWithoutWorkers * least_bytes_ || crew_.has_idle_cores(now)) && open();
 }
 
 bool LaneOutput::open() {
+  if (ring_) return true;
   std::vector<Lane> lanes(crew_.size());
   for (std::size_t index = 0; index < lanes.size(); ++index) {
     lanes[index].socket = provider_.open_lane(index);
@@ -106,14 +106,9 @@ void LaneOutput::finish_copies(Time now) {
 void LaneOutput::note_turn(std::size_t bytes, std::size_t peers_waiting, const AreWaiting& are_waiting, Time now) {
   if (peers_waiting < least_peers_ || bytes < kLeastTurnToWakeFor || now < rests_until_ || !provider_has_lanes_) return;
   if (!crew_.has_spare_cores(now)) return;
-  if ((crew_.working() == 0 && !are_waiting(least_peers_ * kBytesToWakeForEachPeer)) || (!ring_ && !open())) return;
+  if ((crew_.working() == 0 && !are_waiting(least_peers_ * kBytesToWakeForEachPeer)) || !open()) return;
   shares_until_ = now + kSharingAfterTurn;
   crew_.call(*this, 1, now);
-}
-
-bool LaneOutput::begin_sharing(Time now) {
-  time_ = now;
-  return now >= rests_until_ && crew_.working() != 0;
 }
 
 void LaneOutput::begin_turn(const LaneBurst& burst, SentRecord& record) {
@@ -122,10 +117,8 @@ void LaneOutput::begin_turn(const LaneBurst& burst, SentRecord& record) {
 }
 
 void LaneOutput::end_turn() {
-  if (open_turn_) publish_turn(*std::exchange(open_turn_, std::nullopt));
-}
-
-void LaneOutput::publish_turn(std::size_t index) {
+  if (!open_turn_) return;
+  const std::size_t index = *std::exchange(open_turn_, std::nullopt);
   const std::optional<std::size_t> last = last_turn_for(ring_->notes[index].to);
   if (last) last_turns_ &= ~bit_of(*last);
   turns_ |= bit_of(index);
@@ -175,21 +168,14 @@ void LaneOutput::give_up_late_turns(Time now) {
   for (last_turns_ = 0; turns_ != 0; turns_ &= turns_ - 1) release_follower(ring_->jobs[std::countr_zero(turns_)]);
 }
 
-void LaneOutput::withdraw(Job& job) {
-  State state = job.state;
-  if (state == State::past || (state == State::waiting && job.state.compare_exchange_strong(state, State::past)))
-    return;
-  crew_.await([&] { return job.state == State::past; });
-}
-
-void LaneOutput::withdraw(const SentRecord& record) {
+void LaneOutput::withdraw(const SentRecord* record) {
   for (Mask left = busy_; left != 0; left &= left - 1) {
-    if (const int index = std::countr_zero(left); ring_->notes[index].record == &record) withdraw(ring_->jobs[index]);
+    const int index = std::countr_zero(left);
+    if (record != nullptr && ring_->notes[index].record != record) continue;
+    std::atomic<State>& state = ring_->jobs[index].state;
+    if (State seen = State::waiting; !state.compare_exchange_strong(seen, State::past) && seen != State::past)
+      crew_.await([&] { return state == State::past; });
   }
-}
-
-void LaneOutput::withdraw_all() {
-  for (Mask left = busy_; left != 0; left &= left - 1) withdraw(ring_->jobs[std::countr_zero(left)]);
 }
 
 bool LaneOutput::help(Time now) {

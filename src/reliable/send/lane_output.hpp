@@ -71,9 +71,7 @@ class LaneOutput final : public lanes::Work {
   }
 
   /// Whether so large a backlog for one peer should be spread. That gains less while a worker takes turns already.
-  bool suits(std::uint64_t backlog, Time now) {
-    return backlog >= (now < shares_until_ ? 2 : 1) * least_bytes_ && has_use(backlog, now);
-  }
+  bool suits(std::uint64_t backlog, Time now);
   /// How many bursts a turn should spread. It is 0 while enough are waiting, or earlier turns for the address are.
   std::size_t bursts_wanted(const Address& to, Time now);
   /// Adds a burst that begins in this record. It needs `has_free_job`.
@@ -87,7 +85,10 @@ class LaneOutput final : public lanes::Work {
   /// Call after a turn of so many bytes, while other peers wait for theirs. Wakes a worker if that is worth it.
   void note_turn(std::size_t bytes, std::size_t peers_waiting, const AreWaiting& are_waiting, Time now);
   /// Turns are handed over only between these two calls, and `help` must follow.
-  void begin_slice(Time now) { shares_ = now < shares_until_ && begin_sharing(now); }
+  void begin_slice(Time now) {
+    time_ = now;
+    shares_ = now < shares_until_ && now >= rests_until_ && crew_.working() != 0;
+  }
   void end_slice() { shares_ = false; }
   /// Call when the endpoint begins to close, since its last packets must not be left to a lane.
   void stop_sharing() { rests_until_ = kNever; }
@@ -103,8 +104,8 @@ class LaneOutput final : public lanes::Work {
   }
 
   /// Once this returns, no lane reads the record. The bursts that begin in it, and that nobody has begun, are lost.
-  void withdraw(const SentRecord& record);
-  void withdraw_all();
+  void withdraw(const SentRecord* record);
+  void withdraw_all() { withdraw(nullptr); }
 
   /// Whether `help` has nothing to do.
   bool idle() const { return idle_; }
@@ -150,19 +151,15 @@ class LaneOutput final : public lanes::Work {
     std::size_t job = 0;
   };
 
-  bool has_use(std::uint64_t backlog, Time now);
   bool open();
-  bool begin_sharing(Time now);
   std::size_t waiting() const { return std::popcount(ready_.load(std::memory_order_relaxed)); }
   std::size_t busy() const { return std::popcount(busy_.load(std::memory_order_relaxed)); }
   /// Fills in a free job, and returns its index. No lane sees it yet.
   std::size_t prepare(const LaneBurst& burst, SentRecord* record, bool is_spread);
-  void publish_turn(std::size_t index);
   std::optional<std::size_t> last_turn_for(const Address& to) const;
   std::size_t send_behind_turns(std::span<const Burst> bursts);
   /// Lets nothing wait any longer for the turns that are held up.
   void give_up_late_turns(Time now);
-  void withdraw(Job& job);
   void release_follower(Job& job);
   void finish(std::size_t index);
   /// Claims the next burst, and builds it. Returns false if there is none.
@@ -182,7 +179,7 @@ class LaneOutput final : public lanes::Work {
   Time rests_until_{};              ///< Until when no turn is handed over, because one was held up.
   Time shares_until_{};
   bool shares_ = false;  ///< Whether the present slice hands turns over.
-  Time time_{};          ///< When the caller last shared a slice or helped.
+  Time time_{};          ///< When the caller last began a slice or helped.
   Mask copying_ = 0;     ///< The jobs that `finish_copies` must see to.
   Mask turns_ = 0;       ///< The jobs that keep their order, and may not have left yet.
   Mask last_turns_ = 0;  ///< Those of them that have no follower.

@@ -29,7 +29,7 @@ class SentRecords {
   /// Takes back the stream's records that end by this offset.
   void acknowledge(SendStream& stream, wire::Offset offset) {
     stream.acknowledge(offset, pool_, [&](SentRecord& record) {
-      if (record.on_lanes) lanes_.withdraw(record);
+      if (record.on_lanes) lanes_.withdraw(&record);
       if (record.changing) copied_bytes_ -= record.payload.size();
       if (record.loan != 0) client_.released(record.loan);
       Snapshot snapshot = std::move(record.snapshot);
