@@ -42,20 +42,6 @@ void BurstCodec::protect(Bytes packets, std::size_t packet_bytes, std::uint64_t 
   }
 }
 
-std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::size_t count,
-                                 const std::byte* ahead) const {
-  std::array<bool, Opened::kMostPackets> authentic{};
-  const PacketRun run = full_packets(packets, packet_bytes, count, ahead);
-  if (key_ && run.count != 0) key_.open(run, authentic);
-  if (key_ && run.count != count) authentic[run.count] = key_.open(packet_at(packets, packet_bytes, run.count));
-  std::uint64_t damaged = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    const bool is_intact = key_ ? authentic[index] : checksum_holds(packet_at(packets, packet_bytes, index));
-    damaged |= std::uint64_t{!is_intact} << index;
-  }
-  return damaged;
-}
-
 [[gnu::flatten]] Opened BurstCodec::open(Bytes packets, std::size_t packet_bytes, const std::byte* ahead) const {
   Opened opened{.bytes = {}, .count = 1, .key_id = key_id_};
   Header next = packets.size() >= Header::kBytes ? read_header(packets, 0) : Header{};
@@ -74,7 +60,15 @@ std::uint64_t BurstCodec::verify(Bytes packets, std::size_t packet_bytes, std::s
   }
   packets = packets.first(std::min(packets.size(), opened.count * packet_bytes));
   opened.bytes = packets;
-  opened.damaged = verify(packets, packet_bytes, opened.count, ahead);
+
+  std::array<bool, Opened::kMostPackets> authentic{};
+  const PacketRun run = full_packets(packets, packet_bytes, opened.count, ahead);
+  if (key_ && run.count != 0) key_.open(run, authentic);
+  if (key_ && run.count != opened.count) authentic[run.count] = key_.open(packet_at(packets, packet_bytes, run.count));
+  for (std::size_t index = 0; index < opened.count; ++index) {
+    const bool is_intact = key_ ? authentic[index] : checksum_holds(packet_at(packets, packet_bytes, index));
+    opened.damaged |= std::uint64_t{!is_intact} << index;
+  }
   opened.continuing &= ~(opened.damaged | opened.damaged << 1);
   return opened;
 }

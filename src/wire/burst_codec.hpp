@@ -80,8 +80,6 @@ class BurstCodec {
 
   void protect(Bytes packets, std::size_t packet_bytes, std::uint64_t number,
                std::span<const std::byte* const> bodies) const;
-  /// Returns a bit for each packet that is damaged.
-  std::uint64_t verify(Bytes packets, std::size_t packet_bytes, std::size_t count, const std::byte* ahead) const;
 
   PacketKey key_;
   std::uint64_t key_id_ = 0;

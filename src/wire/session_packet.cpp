@@ -30,10 +30,6 @@ constexpr unsigned kHasInbox = 0x80;
 
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 
-InboxName read_inbox(Reader& reader) {
-  return std::bit_cast<InboxName>(static_cast<std::uint32_t>(reader.get<InboxName::kBytes>()));
-}
-
 bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
   ranges.clear();
   for (Offset previous_end = received; ranges.size() < count; previous_end = ranges.back().end) {
@@ -71,7 +67,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();
   ack.crowd = std::bit_cast<Crowd>(static_cast<std::uint16_t>(reader.get<2>()));
-  ack.inbox = inbox_bytes != 0 ? read_inbox(reader) : InboxName{};
+  ack.inbox = std::bit_cast<InboxName>(static_cast<std::uint32_t>(inbox_bytes ? reader.get<InboxName::kBytes>() : 0));
   if (ack.inbox.size_bytes() != inbox_bytes || !parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage))
     return false;
   ack.sack_blocks = storage;

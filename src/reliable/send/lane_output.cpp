@@ -70,7 +70,7 @@ std::size_t LaneOutput::prepare(const LaneBurst& burst, SentRecord* record, bool
   busy_ |= bit_of(index);
   turns_ &= ~bit_of(index);
   last_turns_ &= turns_;
-  if (!burst.uncopied.empty()) copying_ |= bit_of(index);
+  if (!burst.uncopied.bytes.empty()) copying_ |= bit_of(index);
   if (record != nullptr) record->on_lanes = true;
   ring_->notes[index] = {record, burst.route.to, time_};
   Job& job = ring_->jobs[index];
@@ -94,7 +94,7 @@ void LaneOutput::finish_copies(Time now) {
     const int index = std::countr_zero(copying_);
     Job& job = ring_->jobs[index];
     if ((taken_back & bit_of(index)) != 0) {
-      job.burst.copy();
+      job.burst.uncopied.copy();
     } else {
       crew_.await([&] { return job.state == State::past; });
     }
@@ -241,7 +241,7 @@ bool LaneOutput::build_next(Lane& lane, Time now) {
 }
 
 std::size_t LaneOutput::build(Lane& lane, Job& job, Time now) {
-  job.burst.copy();
+  job.burst.uncopied.copy();
   const LaneBurst& burst = job.burst;
   wire::Header header = burst.header;
   // The lowest bits may name the adapter.

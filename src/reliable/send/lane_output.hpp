@@ -29,22 +29,27 @@
 
 namespace sennit::reliable {
 
+/// A part of a payload that has yet to be copied into its record's snapshot.
+struct Uncopied {
+  ConstBytes bytes;
+  std::byte* to = nullptr;
+
+  void copy() {
+    if (!bytes.empty()) std::memcpy(to, bytes.data(), bytes.size());
+    bytes = {};
+  }
+};
+
 /// Consecutive bytes of a stream, to be cut into packets. Only the last of those may be short.
 struct LaneBurst {
   Burst route{};        ///< It has no pieces yet.
   wire::Header header;  ///< That of the first packet.
   std::size_t bytes = 0;
   std::array<ConstBytes, 16> pieces{};
-  /// What must first be copied into the record's snapshot, and to where.
-  ConstBytes uncopied{};
-  std::byte* copy_to = nullptr;
+  Uncopied uncopied{};
   wire::BurstCodec codec{};
   std::uint64_t first_number = 0;
 
-  void copy() {
-    if (!uncopied.empty()) std::memcpy(copy_to, uncopied.data(), uncopied.size());
-    uncopied = {};
-  }
   /// Names the stream's bytes from the header's offset on. Returns false if they are in too many pieces.
   bool gather(SendStream& stream);
 };

@@ -46,12 +46,10 @@ PacketBuilder::~PacketBuilder() {
 
 bool PacketBuilder::begin_packet(const paths::Departure& departure, std::size_t packet_bytes) {
   if (!joins_last_burst(departure, packet_bytes)) {
+    if (!has_room_for_burst()) flush();
     if (!has_room_for_burst()) {
-      flush();
-      if (!has_room_for_burst()) {
-        full_at_ = accepted_ + finished_;
-        return false;
-      }
+      full_ = true;
+      return false;
     }
     begin_burst(departure, packet_bytes);
   }
@@ -145,10 +143,10 @@ bool PacketBuilder::add_copy(const paths::Departure& departure, std::size_t pack
 }
 
 [[gnu::flatten]] bool PacketBuilder::offer() {
-  if (accepted_ != finished_) note_finished(provider_.unfinished_sends());
-  while (!waiting_.empty() && accepted_ - finished_ < limits_.send_depth) {
+  if (!unfinished_.empty()) note_finished(provider_.unfinished_sends());
+  while (!waiting_.empty() && unfinished_.size() < limits_.send_depth) {
     offered_.clear();
-    const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - (accepted_ - finished_));
+    const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - unfinished_.size());
     for (std::size_t i = 0; i < count; ++i) offered_.push_back(waiting_[i].burst());
     const std::size_t taken = lanes_ != nullptr ? lanes_->send(offered_) : provider_.send(offered_);
     retire(taken);
@@ -167,15 +165,14 @@ void PacketBuilder::retire(std::size_t bursts) {
     statistics_.bytes_sent += draft.bytes();
   }
   accepted_ += bursts;
+  full_ = full_ && bursts == 0;
   note_finished(held);
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
   SENNIT_ASSERT(!waiting_.empty() || waiting_bytes_ == 0);
 }
 
 void PacketBuilder::note_finished(std::size_t held) {
-  SENNIT_ASSERT(finished_ <= accepted_);
-  finished_ = accepted_ - std::min<Ticket>(held, accepted_ - finished_);
-  while (!unfinished_.empty() && unfinished_.size() > held) unfinished_.pop_front();
+  for (; unfinished_.size() > held; full_ = false) unfinished_.pop_front();
 }
 
 }  // namespace sennit::reliable

@@ -80,9 +80,9 @@ class PacketBuilder {
   /// Offers the waiting bursts to the provider. Returns whether it took them all, and there is room for more.
   bool flush() { return idle() ? !full() : offer(); }
   /// Whether a packet was refused for lack of room, and no burst has been taken or finished since.
-  bool full() const { return full_at_ == accepted_ + finished_; }
+  bool full() const { return full_; }
   /// Whether no burst waits for the provider, and the device has finished all that it took.
-  bool idle() const { return waiting_.empty() && accepted_ == finished_; }
+  bool idle() const { return waiting_.empty() && unfinished_.empty(); }
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
@@ -123,8 +123,7 @@ class PacketBuilder {
   std::vector<Burst> offered_;
   std::size_t waiting_bytes_ = 0;
   Ticket accepted_ = 0;
-  Ticket finished_ = 0;
-  Ticket full_at_ = ~Ticket{0};
+  bool full_ = false;
 
   // The packet being built.
   std::byte* packet_ = nullptr;  ///< The first byte, after any envelope, of the packet that is being built.

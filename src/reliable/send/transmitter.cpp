@@ -36,9 +36,9 @@ class Transmitter::Turn {
   bool send_on_lane();
   /// Completes the snapshot of `uncopied_`, if there is such a record.
   void finish_copy();
-  void copy_until(std::size_t end);
-  ConstBytes take_uncopied(std::size_t end) {
-    return uncopied_->payload.first(end).subspan(std::exchange(copied_, end));
+  Uncopied take_uncopied(std::size_t end) {
+    const std::size_t begin = std::exchange(copied_, std::max(end, copied_));
+    return {uncopied_->payload.subspan(begin, copied_ - begin), uncopied_->snapshot.get() + begin};
   }
   /// Gives a lane the turn's full packets, if they are many and all new. Returns whether it did.
   bool hand_over();
@@ -185,11 +185,7 @@ bool Transmitter::Turn::send_on_lane() {
   const std::size_t bytes = std::min<std::size_t>(record.end() - out_.sent(), burst_payload());
   const paths::Departure departure = tx_.paths_.spread(*active_.address, departure_, bytes, now_);
   LaneBurst burst = lane_burst(departure, bytes).value();
-  if (&record == uncopied_) {
-    const std::size_t end = out_.sent() + bytes - record.begin - record.head_size;
-    burst.copy_to = record.snapshot.get() + copied_;
-    burst.uncopied = take_uncopied(std::max(end, copied_));
-  }
+  if (&record == uncopied_) burst.uncopied = take_uncopied(out_.sent() + bytes - record.begin - record.head_size);
   timestamp_ = out_.next_timestamp(now_, departure.lane);
   out_.begin_spreading(bytes);
   burst.header = note_sent({out_.sent(), out_.sent() + bytes}, Carries::new_data, (bytes + payload_ - 1) / payload_);
@@ -198,15 +194,9 @@ bool Transmitter::Turn::send_on_lane() {
   return true;
 }
 
-void Transmitter::Turn::copy_until(std::size_t end) {
-  std::byte* const to = uncopied_->snapshot.get() + copied_;
-  const ConstBytes part = take_uncopied(end);
-  std::memcpy(to, part.data(), part.size());
-}
-
 void Transmitter::Turn::finish_copy() {
   if (uncopied_ == nullptr) return;
-  copy_until(uncopied_->payload.size());
+  take_uncopied(uncopied_->payload.size()).copy();
   if (uncopied_->on_lanes) tx_.records_.lanes().finish_copies(now_);
   uncopied_ = nullptr;
   copied_ = 0;
@@ -268,7 +258,7 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
     if (record->changing) {
       uncopied_ = record;
       if (on_lanes_ && record->payload.size() > 2 * burst_payload()) {
-        copy_until(payload_);  // So much may share a packet with the record before.
+        take_uncopied(payload_).copy();  // So much may share a packet with the record before.
         break;
       }
       finish_copy();
