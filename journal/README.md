@@ -188,6 +188,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
+- [applications.md](applications.md): MPI programs, PETSc and Python with encryption, a stall at the end of a grant, and where the gaps are.
+- [fewer-lines.md](fewer-lines.md): what the data path lost, and why no device reads the application's memory.
 - [cost-per-byte.md](cost-per-byte.md): where a byte's time goes, prefetching under the cipher, and a worker that sends for many peers.
 - [waking-workers.md](waking-workers.md): why phases got slower, when a worker pays, and what the ACKs of delivery ACKs cost.
 - [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.

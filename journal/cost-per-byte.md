@@ -110,8 +110,28 @@ But eight ranks shared each core there, which hides a small cost. Not measured w
 
 - **The kernel's send,** at 12 µs for a burst between near cores and 22 between far ones. Its copy waits for pages that the receiver has just read. Splicing avoids that, and [is unsafe](bulk.md). A real adapter should not have this cost.
 - **A read's snapshot.** A record with a whole window of its read still to come could do without one. But a region that closes, and an exit, would then have to reach into the stream.
-- **The size of the data path.** `reliable/send` and `receive`, the short path, the protection, `lanes`, and the codec and format of packets had 5,755 lines at 9eaccee6 and 5,616 at 1cea7075, without the ciphers.
-  They now have about 5,960, chiefly for the turns of many peers. So the goal of fewer lines was met, and is now missed.
+
+[The data path has since been shortened](fewer-lines.md), and lost the prefetches on lanes and of a read's source.
+
+### A second look
+
+**Nothing that was tried gained.** These switches were thrown between passes of 256 MiB, 13 or 15 times in each of two runs on a Zen 3. The figures are per cent of the time without them.
+
+| | sends | reads |
+|---|---|---|
+| four cores a side: a window of 8 MiB, and not 3 | 97, 102 | 104, 106 |
+| and the receiver takes 4 MiB in a slice | 97, 106 | 102, 110 |
+| that window, and three times the queue at the sender | 101, 103 | 105, 106 |
+| one core: four bursts in a pass, each with its own time | 100, 98 | 96, 100 |
+
+So the 7% that was expected of the last row is not there. In a profile of sends on four cores, the kernel's two copies took 357 ms of processor time for a GB, the cipher 223 and the copy to the buffer 118.
+Those alone are 87 ms on eight cores, of the 174 that the profiled transfer took, and [bare packets on four threads](lanes.md#what-each-change-gains) take 115. Twice the speed of a TCP stream of 193 would be 96.
+A read's snapshot adds 161 ms of processor time.
+
+Three runs of the unchanged code on another machine had 1.75 (sends), 1.37 (reads) and 1.92 (writes) on four cores, and 0.37, 0.61 and 0.71 on one. Sennit took 167 (149-182), 203 (187-215) and 141 (138-154) ms on four, as before. TCP was slower there.
+
+**The third of idle cores is still a guess.** Without that condition the night took 0.697 s (0.679-0.713) against 0.642 (0.631-0.690) at 3 x 8, and 0.733 (0.688-0.780) against 0.696 (0.644-0.771) at 2 x 14, in four runs.
+The fact that we wanted is which cores are hardware threads of one core. But these virtual machines report one thread for each, so a rule from the kernel's topology would lose there.
 
 ## One small grant took a transfer off its lanes
 
