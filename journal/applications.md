@@ -1,10 +1,10 @@
 # Applications on the one data path
 
-**The problem.** Nobody had timed Python, libfabric, LAMMPS, GROMACS, PETSc or Devito with encryption and [the one data path](one-data-path.md). The goal for each program is the speed of tuned TCP. **Only the solver with buffered sends reached it.**
+**The problem.** Nobody had timed Python, libfabric, LAMMPS, GROMACS, PETSc or Devito with encryption and [the one data path](one-data-path.md). The goal for each program is the speed of tuned TCP. **Only Devito, and the solver with buffered sends, drew level.**
 
 ## Method
 
-The machines had 32 Zen 3 cores (family 25, model 1) and ran nothing else, but two labs ran at a time, on 16 cores each. Builds had LTO and default settings, the network was `clean`, and the contenders took turns.
+The machines had 32 Zen 3 cores (family 25, model 1) and ran nothing else, but two or three labs ran at a time, on cores of their own. Builds had LTO and default settings, the network was `clean`, and the contenders took turns.
 "First" is 8a8a0ac8. The other columns are 0586ef71 and the changes up to this page, on another machine. Each has three runs, and none was left out. One of PETSc's first runs failed, since Open MPI's daemon did not start, which is before Sennit is loaded.
 
 ## Programs, at 4 x 1
@@ -19,7 +19,7 @@ The machines had 32 Zen 3 cores (family 25, model 1) and ran nothing else, but t
 | PETSc, CG with GAMG, ms | 0.89, 0.67 | 195 (164-207) | | 182 (166-194) | 187 (179-214) | 0.93 |
 
 PETSc solved a Laplacian of 48³ points under Open MPI 5. The others used 4.1.4. The stencil's earlier 0.96 was against UCX alone, which varies more than TCP does.
-DEVITO
+Devito's acoustic migration of 300 x 300 points ran only at 3 x 1, on three cores of a busy Zen 5. A shot took 0.203 s (0.196-0.206), against 0.202 (0.163-0.214) over TCP and 0.212 (0.210-0.244) over UCX, with the same bits.
 
 ## Interfaces, between two hosts
 
@@ -38,9 +38,9 @@ These are µs for one way of a blocking ping-pong of NumPy arrays.
 
 ## The stall at a grant's end
 
-In three of twelve runs, a ping-pong of 256 KiB took over 1,000 µs each way, where it otherwise takes 60 to 200. A trace of the system calls showed each message leave without its last 18 bytes, which followed the peer's delayed ACK 2 ms later.
+In 4 of 22 runs, a ping-pong of 256 KiB took over 1,000 µs each way, where it otherwise takes 60 to 200. A trace of the system calls showed each message leave without its last 18 bytes, which followed the peer's delayed ACK 2 ms later.
 The sender treated the last 128 bytes of a grant as spent, since they might not hold a record's head. But it asked for more only if its backlog reached beyond the grant. In between it did neither, and the next grant ended at the same place.
-**A backlog that ends within the grant may now leave whole.** Its heads may then pass the grant by 128 bytes, as urgent records already could. Asking would have cost a round trip. FIXED
+**A backlog that ends within the grant may now leave whole.** Its heads may then pass the grant by 128 bytes, as urgent records already could. Asking would have cost a round trip. Afterwards, 25 runs on a Zen 5 took 69 to 106 µs.
 
 ## Where the rest goes
 

@@ -1,6 +1,6 @@
 # A shorter data path
 
-**The problem.** The data path was to have fewer lines than at 9eaccee6, apart from the cipher. Fan-in and [the turns of many peers](cost-per-byte.md#many-peers) had taken it from 5,642 to 5,994. It now has NOW. This counts them:
+**The problem.** The data path was to have fewer lines than at 9eaccee6, apart from the cipher. Fan-in and [the turns of many peers](cost-per-byte.md#many-peers) had taken it from 5,642 to 5,994. It now has 5,623. This counts them:
 
     cat src/reliable/{send,receive}/* src/reliable/{short_path,packet_protection}.* src/lanes/* src/wire/{burst_codec,session_packet}.* | wc -l
 
@@ -11,8 +11,8 @@ That leaves out the ciphers, with their keys and the 22 lines of `packet_run.hpp
 | | lines | what it had gained |
 |---|---|---|
 | Sending from a registered region without a copy | 237 | Nothing: see below. |
-| A second parser and writer for the short path's packet | 70 | Not measured by itself. The general ones are inlined there. |
-| An object around each snapshot | 32 | It cost an allocation. |
+| A second parser and writer for the short path's packet | 67 | Not measured by itself. The general ones are inlined there. |
+| An object around each snapshot | 31 | It cost an allocation. |
 | Prefetching a lane's place, and the source of a read's next snapshot | 16 | Without them, transfers took 95% to 105% of the time, in eight paired trials on a Zen 3. |
 | A second account of unfinished bursts, a second way to copy part of a snapshot, and functions with one caller | about 40 | |
 
