@@ -33,7 +33,8 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [bundles.md](bundles.md): one send for all the ranks of a machine, and what a carrier that computes may cost.
 - [fan-in.md](fan-in.md): one send and one grant for all that a machine's ranks have for a hub, and why not one stream.
 - [late-introductions.md](late-introductions.md): first contact after a slow join or a recovery, by counting from a barrier.
-- [named-gathers.md](named-gathers.md): gathers from named senders, memory at 65,536 peers, and patches for repeated gathers and for held tags.
+- [named-gathers.md](named-gathers.md): gathers from named senders, memory at 65,536 peers, repeated gathers and held tags.
+- [full-segments.md](full-segments.md): a gather of 65,535 in under 3 s, credit that was wasted, and what a hub frees.
 - [rolls.md](rolls.md): why a history begins only on the user's word, and how a job knows that it has enough disks, with a model.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
 - [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.

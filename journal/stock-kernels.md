@@ -11,6 +11,7 @@ socket holds while it waits for its core. An earlier trial had shown that 16 soc
 | At random, with one arrival of each socket read ahead. | Not built. What is read ahead is hidden from the wait descriptor and from lanes. |
 | **At random, and the reader peeks at the timestamps.** | Chosen. The reader holds nothing, and no layer above the provider changes. |
 | The same, but small packets all go to one socket that is polled directly. | Not built. It should win the latency back, but a hub's storm of requests would again have only one socket. |
+| **The same, but small packets go by a hash of their sender, and the reader also polls the socket of the peer that it last sent to.** | Added later: see below. |
 
 Only half of the room is declared, since chance fills one socket early. A socket holds six merged bursts, and a full window is then about 1.2 bursts for each.
 
@@ -32,6 +33,22 @@ These are medians of runs in turns, with ranges, on three cores of a very busy Z
 With 32 spares a surviving rank had 230 descriptors, for no gain that stood out from the noise, so there are 16.
 We had expected the peeks to be the cost. In a profile of the night they were too small to see. The calls of `epoll` took 2% and the kernel's choice of a socket 1%, and the smaller window needed more grants.
 In 4 of 19 nights of 48 ranks with spares, the kernel dropped one arrival.
+
+### The latency
+
+A bare ping-pong of two threads showed where the cost is. These are medians of half a round trip in µs, in turns within one run. Three more runs had the same differences.
+
+| one socket | 16 at random, by `epoll` | one of 16, by `epoll` | that one, read directly | `epoll`, and then that one directly |
+|---|---|---|---|---|
+| 5.58 | 7.06 | 6.75 | 5.68 | 5.81 |
+
+A packet is in its socket about 1 µs before `epoll` reports it. So the reader now does the last. Switching the kernel's program between two modes takes 14 µs, and would have needed a rule for when, so it was not built.
+A reader that loses its core between the two calls may read a small packet before an earlier burst. So it guesses only after eight small packets in a row.
+
+In 15 turns, `sennit bench latency --sizes 8` had medians of 5.3 µs with a large buffer, 6.6 with spares before, and 6.1 now. **So only 40% of the cost is gone.** The rest was not traced.
+
+The night at 4 x 2 then took 0.377 s (0.313 to 0.465) against 0.330 (0.258 to 0.402) in nine turns, and 0.243 against 0.186 in five. At 4 x 12 it took 2.37 against 2.38, and the gather of 160 KB was level too.
+The machine was as busy as before, so the goal of 10% is still not shown for small jobs.
 
 ## The table of neighbours
 
