@@ -1,21 +1,12 @@
 // MPI_Alltoall in two stages, as forwarders.hpp describes. It takes the place of the function by which coll/tuned
-// chooses an algorithm that the user has not chosen. Its messages are those of any collective of Open MPI's, on the
-// same communicator and under the same tag, so they are ordered, and fail, as those do.
-#include <unistd.h>
-
-#include <array>
+// chooses an algorithm that the user has not chosen.
 #include <atomic>
-#include <climits>
 #include <cstring>
 #include <memory>
-#include <mutex>
-#include <optional>
 #include <utility>
 
-#include "bindings/libfabric/mpi/imports.hpp"
-#include "bindings/libfabric/open_mpi/forwarders.hpp"
+#include "bindings/libfabric/open_mpi/communicator.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
-#include "bindings/libfabric/open_mpi/tables.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::plugin::open_mpi {
@@ -24,48 +15,6 @@ namespace {
 constexpr int kTag = -13;                    ///< MCA_COLL_BASE_TAG_ALLTOALL.
 constexpr std::size_t kMostBytes = 1 << 20;  ///< Of one rank's blocks. About four times that is kept for copies.
 constexpr int kFewestRanks = 4;              ///< Two machines of two.
-
-/// The machines of a communicator are found in its first all-to-all, and kept as an attribute.
-class KnownMachines {
- public:
-  /// A key ends with Open MPI's last session, after which a program may begin another.
-  void forget_key() {
-    const std::scoped_lock lock(mutex_);
-    key_.reset();
-  }
-
-  /// Returns an error of MPI's, or sets `found`.
-  int look_up(void* group, int ranks, const Forwarders*& found) {
-    int is_known = 0, rank = 0;
-    if (const int error = mpi().PMPI_Comm_get_attr(group, key(), static_cast<void*>(&found), &is_known)) return error;
-    if (is_known != 0) return 0;
-    std::array<char, HOST_NAME_MAX + 1> name{};
-    gethostname(name.data(), HOST_NAME_MAX);
-    const std::uint64_t host = std::hash<std::string_view>{}(name.data());
-    std::vector<std::uint64_t> hosts(ranks);
-    if (const int error =
-            mpi().PMPI_Allgather(&host, sizeof host, mpi().packed, hosts.data(), sizeof host, mpi().packed, group))
-      return error;
-    mpi().PMPI_Comm_rank(group, &rank);
-    auto forwarders = std::make_unique<Forwarders>(hosts, rank);
-    found = forwarders.get();
-    return mpi().PMPI_Comm_set_attr(group, key(), forwarders.release());
-  }
-
- private:
-  int key() {
-    const auto copy = +[](void*, int, void*, void*, void*, int* is_copied) { return *is_copied = 0; };
-    const auto forget = +[](void*, int, void* value, void*) { return delete static_cast<Forwarders*>(value), 0; };
-    const std::scoped_lock lock(mutex_);
-    if (!key_) mpi().PMPI_Comm_create_keyval(copy, forget, &key_.emplace(), nullptr);
-    return *key_;
-  }
-
-  std::mutex mutex_;
-  std::optional<int> key_;
-};
-
-constinit KnownMachines known_machines;
 
 /// One of the program's two arrays, which has a block for each rank. Only Open MPI touches it, since it may be a GPU's.
 struct Blocks {
@@ -99,10 +48,10 @@ class Room {
 };
 
 /// One call. After an error it still ends every request that it has made, since those use its memory.
-class TwoStages {
+class TwoStages : Messages {
  public:
   TwoStages(void* group, const Forwarders& forwarders, int ranks, std::size_t block_bytes)
-      : group_(group), forwarders_(forwarders), ranks_(ranks), block_bytes_(block_bytes) {
+      : Messages(group, kTag), forwarders_(forwarders), ranks_(ranks), block_bytes_(block_bytes) {
     const std::size_t own_bytes = ranks * block_bytes, served_bytes = seats_ * served_.size() * block_bytes;
     outgoing_ = room_.of_at_least(2 * (own_bytes + served_bytes));
     gathered_ = outgoing_ + own_bytes;
@@ -127,7 +76,7 @@ class TwoStages {
       at = unpack(at, machine, to);
     }
     for (void*& request : sends_) await(request);
-    return error_;
+    return error();
   }
 
  private:
@@ -158,7 +107,7 @@ class TwoStages {
       std::byte* const message = forwarded_ + index * seats_ * block_bytes_;
       for (std::size_t seat = 0; seat < seats_; ++seat)
         std::memcpy(message + seat * block_bytes_, gathered_from(seat) + index * block_bytes_, block_bytes_);
-      if (index != 0) send(message, error_ == 0 ? seats_ : 0, served_[index]);
+      if (index != 0) send(message, error() == 0 ? seats_ : 0, served_[index]);
     }
   }
 
@@ -179,45 +128,16 @@ class TwoStages {
     return at;
   }
   std::byte* receive(std::byte* at, std::size_t blocks, int rank) {
-    using Start = int(void*, std::size_t, Datatype, int, int, void*, void**);
-    Receive& added = receives_.emplace_back(Receive{nullptr, blocks * block_bytes_});
-    note(reinterpret_cast<Start*>(selected_pml[kIrecvSlot])(at, added.bytes, mpi().packed, rank, kTag, group_,
-                                                            &added.request));
-    return at + added.bytes;
+    return at + receives_.emplace_back(Messages::receive(at, blocks * block_bytes_, rank)).bytes;
   }
 
-  // Open MPI injects a small send that blocks, as it does in its own algorithms.
   void send(const std::byte* at, std::size_t blocks, int rank) {
-    using Send = int(const void*, std::size_t, Datatype, int, int, int, void*);
-    using Start = int(const void*, std::size_t, Datatype, int, int, int, void*, void**);
     const std::size_t bytes = blocks * block_bytes_;
-    if (bytes <= Limits::inject_bytes) {
-      note(
-          reinterpret_cast<Send*>(selected_pml[kSendSlot])(at, bytes, mpi().packed, rank, kTag, kStandardMode, group_));
-    } else {
-      note(reinterpret_cast<Start*>(selected_pml[kIsendSlot])(at, bytes, mpi().packed, rank, kTag, kStandardMode,
-                                                              group_, &sends_.emplace_back()));
-    }
+    bytes <= Limits::inject_bytes ? Messages::send(at, bytes, rank) : sends_.push_back(start_send(at, bytes, rank));
   }
 
-  void await_receive() {
-    Receive& next = receives_[awaited_++];
-    if (await(next.request) != next.bytes) note(kTruncated);
-  }
-  /// Returns the size of the message.
-  std::size_t await(void*& request) {
-    MessageStatus status{};
-    if (request != nullptr) note(mpi().PMPI_Wait(&request, &status));
-    return status.bytes;
-  }
-  void note(int error) { error_ = error_ != 0 ? error_ : error; }
+  void await_receive() { await(receives_[awaited_++]); }
 
-  struct Receive {
-    void* request;
-    std::size_t bytes;
-  };
-
-  void* group_;
   const Forwarders& forwarders_;
   const int ranks_;
   const std::size_t block_bytes_, seats_ = forwarders_.neighbours().size();
@@ -228,26 +148,30 @@ class TwoStages {
   std::vector<Receive> receives_;
   std::size_t awaited_ = 0;  ///< How many of `receives_` have ended.
   std::vector<void*> sends_;
-  int error_ = 0;  ///< The first that there has been.
 };
 
 struct AllToAll {
   static int repaired(const void* from, int from_count, Datatype from_type, void* to, int to_count, Datatype to_type,
                       void* group, void* module) try {
-    const auto* const in_place = reinterpret_cast<const void*>(1);  // MPI_IN_PLACE.
     int ranks = 0;
     mpi().PMPI_Comm_size(group, &ranks);
     const std::size_t block_bytes = to_count * Layout(to_type).size;
     const Forwarders* forwarders = nullptr;
     // Under ULFM, and where the user has chosen so, messages do not go through pml/cm.
     if (ranks >= kFewestRanks && block_bytes != 0 && block_bytes <= kMostBytes / ranks && is_repaired(selected_pml)) {
-      if (const int error = known_machines.look_up(group, ranks, forwarders)) return error;
+      std::unique_ptr<Forwarders>& known = CommunicatorState::in(module).forwarders;
+      if (!known) {
+        Machines machines;
+        if (const int error = find_machines(group, module, machines)) return error;
+        known = std::make_unique<Forwarders>(std::move(machines));
+      }
+      forwarders = known.get();
     }
     if (forwarders == nullptr || !forwarders->pay_for(block_bytes))
       return original(from, from_count, from_type, to, to_count, to_type, group, module);
     const Blocks result(to, to_count, to_type);
     return TwoStages(group, *forwarders, ranks, block_bytes)
-        .run(from == in_place ? result : Blocks(from, from_count, from_type), result);
+        .run(from == kInPlace ? result : Blocks(from, from_count, from_type), result);
   } catch (const std::bad_alloc&) {
     return kNoMemory;
   }
@@ -256,13 +180,6 @@ struct AllToAll {
 
 }  // namespace
 
-void stage_all_to_all() {
-  constexpr char kName[] = "ompi_coll_tuned_alltoall_intra_dec_fixed";
-  void* const chooser = find_in_mpi(kName);
-  if (chooser == nullptr || selected_pml == nullptr) return;
-  known_machines.forget_key();
-  AllToAll::original = reinterpret_cast<decltype(AllToAll::original)>(chooser);
-  redirect_import(chooser, kName, reinterpret_cast<void*>(&AllToAll::repaired));
-}
+void stage_all_to_all() { redirect_in_coll_tuned<AllToAll>("ompi_coll_tuned_alltoall_intra_dec_fixed"); }
 
 }  // namespace sennit::plugin::open_mpi

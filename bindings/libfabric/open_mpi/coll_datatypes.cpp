@@ -4,7 +4,6 @@
 #include <memory>
 #include <new>
 
-#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
 #include "bindings/libfabric/open_mpi/tables.hpp"
 
@@ -45,24 +44,16 @@ struct CutBroadcast {
 struct AllGather {
   static int repaired(const void* from, int count, Datatype from_type, void* to, const int* counts, const int* starts,
                       Datatype to_type, void* group, void* module) {
-    const void* const in_place = reinterpret_cast<const void*>(1);  // MPI_IN_PLACE.
     const Layout layout(to_type);
-    if (from == in_place || Layout(from_type).size == layout.size)
+    if (from == kInPlace || Layout(from_type).size == layout.size)
       return original(from, count, from_type, to, counts, starts, to_type, group, module);
     const int rank = rank_in(group);
     void* const own = shifted(to, starts[rank] * layout.extent);
     if (const int error = mpi().ompi_datatype_sndrcv(from, count, from_type, own, counts[rank], to_type)) return error;
-    return original(in_place, counts[rank], to_type, to, counts, starts, to_type, group, module);
+    return original(kInPlace, counts[rank], to_type, to, counts, starts, to_type, group, module);
   }
   static inline decltype(&repaired) original;
 };
-
-template <class Repair>
-void redirect_in_coll_tuned(const char* name) {
-  Repair::original = reinterpret_cast<decltype(Repair::original)>(find_in_mpi(name));
-  if (Repair::original != nullptr)
-    redirect_import(find_in_mpi("mca_coll_tuned_component"), name, reinterpret_cast<void*>(&Repair::repaired));
-}
 
 }  // namespace
 

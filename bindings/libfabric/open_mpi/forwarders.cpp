@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <unordered_map>
 
 namespace sennit::plugin::open_mpi {
 namespace {
@@ -13,15 +12,9 @@ constexpr std::size_t kRound = kRemoteMessage * 3 / 2;  // A message, and the wa
 
 }  // namespace
 
-Forwarders::Forwarders(std::span<const std::uint64_t> hosts, int rank) : ranks_(hosts.size()) {
-  std::unordered_map<std::uint64_t, std::ptrdiff_t> numbers;
-  for (int each = 0; each < std::ssize(hosts); ++each) {
-    const auto [entry, is_new] = numbers.try_emplace(hosts[each], std::ssize(machines_));
-    Ranks& machine = is_new ? machines_.emplace_back() : machines_[entry->second];
-    if (each == rank) seat_ = machine.size();
-    machine.push_back(each);
-  }
-  std::ranges::rotate(machines_, machines_.begin() + numbers[hosts[rank]]);
+Forwarders::Forwarders(Machines machines)
+    : ranks_(machines.rank_count), seat_(machines.seat), machines_(std::move(machines.ranks)) {
+  std::ranges::rotate(machines_, machines_.begin() + static_cast<std::ptrdiff_t>(machines.own));
 
   served_.resize(neighbours().size());
   fewest_seats_ = most_seats_ = neighbours().size();

@@ -1,12 +1,11 @@
-// Who sends what in an all-to-all of two stages. A rank's *seat* is its place among the ranks of its machine. In the
-// first stage each rank gives the block for a rank in seat s to its own neighbour in seat s, the *forwarder*, counting
+// Who sends what in an all-to-all of two stages. In the first stage each rank gives the block for a rank in seat s to its own neighbour in seat s, the *forwarder*, counting
 // round again if its machine has fewer seats. In the second, a forwarder sends each of those ranks the blocks of its
 // whole machine. So a rank receives one message from each other machine, and not one from each of their ranks.
 #pragma once
 
-#include <cstdint>
-#include <span>
 #include <vector>
+
+#include "bindings/libfabric/open_mpi/machines.hpp"
 
 namespace sennit::plugin::open_mpi {
 
@@ -14,8 +13,7 @@ class Forwarders {
  public:
   using Ranks = std::vector<int>;
 
-  /// `hosts` has a number for each rank, which is equal for those of one machine.
-  Forwarders(std::span<const std::uint64_t> hosts, int rank);
+  explicit Forwarders(Machines machines);
 
   /// Whether the two stages are expected to beat Open MPI's own algorithms. All ranks get the same answer.
   bool pay_for(std::size_t block_bytes) const;
@@ -28,7 +26,7 @@ class Forwarders {
   const Ranks& served_by(std::size_t seat) const { return served_[seat]; }
 
  private:
-  std::size_t ranks_, seat_ = 0;
+  std::size_t ranks_, seat_;
   std::vector<Ranks> machines_, served_;
   std::size_t fewest_seats_, most_seats_;
   std::size_t most_remote_sends_ = 0;  ///< Those of the first forwarder of the smallest machine.

@@ -4,6 +4,7 @@
 
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/open_mpi/btl_ofi.hpp"
+#include "bindings/libfabric/open_mpi/communicator.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/open_mpi/mtl_ofi.hpp"
 #include "bindings/libfabric/open_mpi/repairs.hpp"
@@ -50,7 +51,7 @@ void** find_pml(const char* name, const Version& version) {
 }
 
 /// Open MPI has loaded its components by now, and has not yet copied their tables.
-void repair(const Version& version, bool has_mtl) {
+void repair(const Version& version, bool has_mtl, const Settings& settings) {
   constexpr char kOutOfReach[] =
       "Open MPI gives wrong answers unless the plug-in repairs some of its calls, and this program hides them. Link it "
       "with the shared libmpi.";
@@ -62,7 +63,10 @@ void repair(const Version& version, bool has_mtl) {
     }
   }
   selected_pml = find_pml("mca_pml", version);
-  if (has_mtl) stage_all_to_all();
+  if (has_mtl && selected_pml != nullptr && CommunicatorState::extend_modules()) {
+    stage_all_to_all();
+    make_small_collectives(settings);
+  }
   if (has_mtl && !announcement().empty()) show_long_finalizing();
   if (void* const windows = find_in_mpi("ompi_osc_pt2pt_module_template");
       windows != nullptr && kSeries4.contain(version))
@@ -121,7 +125,7 @@ int open_endpoint(fid_domain* domain, fi_info* info, fid_ep** opened, void* cont
 }
 
 /// If the caller is Open MPI, this applies the repairs that its version needs, and returns that version.
-std::optional<Version> prepare_open_mpi() {
+std::optional<Version> prepare_open_mpi(const Settings& settings) {
   Component *const mtl = calling_component("mtl"), *const btl = calling_component("btl");
   if (mtl == nullptr && btl == nullptr) return std::nullopt;
   const Version version = (mtl != nullptr ? mtl : btl)->project_version;
@@ -136,13 +140,13 @@ std::optional<Version> prepare_open_mpi() {
   // senders, and needs their addresses.
   if (auto* const most_added_at_start = find_parameter<unsigned>("mpi_add_procs_cutoff"))
     *most_added_at_start = UINT_MAX;
-  repair(version, mtl != nullptr);
+  repair(version, mtl != nullptr, settings);
   if (btl != nullptr && version[0] == 5) skip_sleep_at_close(*btl);
   return version;
 }
 
 int open_domain(fid_fabric* fabric, fi_info* info, fid_domain** opened, void* context) try {
-  const std::optional<Version> version = prepare_open_mpi();
+  const std::optional<Version> version = prepare_open_mpi(object_of<Fabric>(fabric).native().settings());
   const int error = Wrapped<fi_ops_fabric>::of(fabric->ops).inner.domain(fabric, info, opened, context);
   if (error != 0 || !version) return error;
   auto& domain = object_of<Domain>(*opened);

@@ -31,11 +31,19 @@ inline void skip_launchers_barrier() {
   if (auto* const skips = static_cast<bool*>(find_in_mpi("ompi_async_mpi_finalize"))) *skips = true;
 }
 
+/// `opal_class_t`.
+struct Class {
+  const char* name;
+  Class* parent;
+  void (*construct)(void* object);
+  void (*destruct)(void* object);
+  int epoch, depth;  ///< The epoch is `opal_class_init_epoch` once an object has been made.
+  void *constructors, *destructors;
+  std::size_t size;
+};
+
 /// The size of the objects of one of Open MPI's classes.
-inline std::size_t size_of_class(const char* name) {
-  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`.
-  return static_cast<const std::size_t*>(find_in_mpi(name))[kSizeSlot];
-}
+inline std::size_t size_of_class(const char* name) { return static_cast<const Class*>(find_in_mpi(name))->size; }
 
 /// Where Open MPI keeps the value of an MCA parameter, or null if it has no such parameter.
 template <class T>

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "sennit/settings.hpp"
+
 struct fid_ep;
 
 namespace sennit::plugin::open_mpi {
@@ -43,8 +45,10 @@ void connect_by_fences();
 /// No repair: lets `sennit mpirun` find out that MPI_Finalize waits for the launcher's barrier.
 void show_long_finalizing();
 
-/// No repair, but a faster MPI_Alltoall.
+// No repairs, but faster collectives. They need `CommunicatorState::extend_modules`.
+
 void stage_all_to_all();
+void make_small_collectives(const Settings& settings);
 
 /// Returns false if the faulty function is out of reach, as in a program that is linked statically.
 bool repair_local_copies();

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <span>
 
+#include "bindings/libfabric/mpi/imports.hpp"
 #include "bindings/libfabric/open_mpi/library.hpp"
 #include "bindings/libfabric/provider.hpp"
 
@@ -23,6 +24,8 @@ inline constexpr int kStandardMode = 4;     ///< MCA_PML_BASE_SEND_STANDARD.
 
 inline constexpr int kTruncated = 15;  ///< MPI_ERR_TRUNCATE.
 inline constexpr int kNoMemory = 39;   ///< MPI_ERR_NO_MEM.
+
+inline const void* const kInPlace = reinterpret_cast<const void*>(1);  ///< MPI_IN_PLACE.
 
 /// MPI_Status.
 struct MessageStatus {
@@ -53,11 +56,9 @@ struct Calls {
   SENNIT_CALL(PMPI_Wait, int(void**, MessageStatus*));
   SENNIT_CALL(PMPI_Comm_size, int(void*, int*));
   SENNIT_CALL(PMPI_Comm_rank, int(void*, int*));
-  SENNIT_CALL(PMPI_Comm_create_keyval,
-              int(int (*)(void*, int, void*, void*, void*, int*), int (*)(void*, int, void*, void*), int*, void*));
-  SENNIT_CALL(PMPI_Comm_get_attr, int(void*, int, void*, int*));
-  SENNIT_CALL(PMPI_Comm_set_attr, int(void*, int, void*));
-  SENNIT_CALL(PMPI_Allgather, int(const void*, int, Datatype, void*, int, Datatype, void*));
+  SENNIT_CALL(mca_coll_base_reduce_local, int(const void*, void*, int, Datatype, void*, void*));
+  SENNIT_CALL(ompi_comm_group, int(void*, void**));
+  SENNIT_CALL(ompi_group_free, int(void**));
   SENNIT_CALL(ompi_datatype_destroy, int(Datatype*));
   SENNIT_CALL(ompi_datatype_pack_description_length, std::size_t(Datatype));
   SENNIT_CALL(ompi_datatype_sndrcv, int(const void*, int, Datatype, void*, int, Datatype));
@@ -65,7 +66,8 @@ struct Calls {
 #undef SENNIT_CALL
   const void* no_op = find_in_mpi("ompi_mpi_op_no_op");
   Datatype packed = static_cast<Datatype>(find_in_mpi("ompi_mpi_packed"));
-  const std::size_t* object_class = static_cast<const std::size_t*>(find_in_mpi("opal_object_t_class"));
+  const Class* object_class = static_cast<const Class*>(find_in_mpi("opal_object_t_class"));
+  void* const* request_functions = static_cast<void* const*>(find_in_mpi("ompi_request_functions"));
   const bool* thread_multiple = static_cast<const bool*>(find_in_mpi("ompi_mpi_thread_multiple"));
 };
 
@@ -74,12 +76,26 @@ inline const Calls& mpi() {
   return calls;
 }
 
-inline std::uint16_t flags_of(Datatype type) {
-  constexpr std::size_t kSizeSlot = 7;  // `cls_sizeof` in `opal_class_t`.
-  std::uint16_t flags = 0;
-  std::memcpy(&flags, reinterpret_cast<const char*>(type) + mpi().object_class[kSizeSlot], sizeof flags);
-  return flags;
+/// The first fields that one of Open MPI's objects adds to `opal_object_t`.
+template <class Fields>
+Fields fields_of(const void* object) {
+  Fields fields;
+  std::memcpy(&fields, static_cast<const char*>(object) + mpi().object_class->size, sizeof fields);
+  return fields;
 }
+
+/// Those of `opal_datatype_t`.
+struct DatatypeFields {
+  bool is_predefined() const { return (flags & 0x200) != 0; }  // OMPI_DATATYPE_FLAG_PREDEFINED.
+  std::size_t extent() const { return upper_bound - lower_bound; }
+
+  std::uint16_t flags, id;
+  std::uint32_t basic_types;
+  std::size_t size;
+  Offset first_byte, end, lower_bound, upper_bound;
+};
+
+inline std::uint16_t flags_of(Datatype type) { return fields_of<DatatypeFields>(type).flags; }
 
 struct Layout {
   explicit Layout(Datatype type) {
@@ -125,6 +141,13 @@ template <class Repair>
 void install_for(const char* name, std::span<void*> table) {
   const void* const original = find_in_mpi(name);
   if (const auto slot = std::ranges::find(table, original); original && slot != table.end()) install<Repair>(*slot);
+}
+
+template <class Repair>
+void redirect_in_coll_tuned(const char* name) {
+  Repair::original = reinterpret_cast<decltype(Repair::original)>(find_in_mpi(name));
+  if (Repair::original != nullptr)
+    redirect_import(find_in_mpi("mca_coll_tuned_component"), name, reinterpret_cast<void*>(&Repair::repaired));
 }
 
 }  // namespace sennit::plugin::open_mpi

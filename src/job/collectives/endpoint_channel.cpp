@@ -5,7 +5,6 @@
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/endpoint_state.hpp"
 #include "fabric/progress/spin_policy.hpp"
-#include "fabric/stack/machine_memory.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 // A rank that has restarted sends notices from an address that nobody has listed yet. To be answered it must be listed,
 // and then no longer counts against `Settings::unlisted_peers`.
 constexpr std::size_t kMostStrangers = 1 << 16;
-// By default a whole machine may have only 4,096 segments.
-constexpr std::size_t kMostAttached = 16;
 // Nothing reads the endpoint meanwhile. And once a rank is this late, messages add little to the time of the call.
 constexpr Duration kLongestSpin = std::chrono::microseconds(50);
 constexpr std::uint32_t kTurnsPerClockRead = 32;
@@ -110,13 +107,8 @@ std::uint64_t EndpointChannel::draw_memory_name() { return unguessable_number();
 
 std::shared_ptr<void> EndpointChannel::attach_memory(std::uint64_t name, std::size_t size_bytes,
                                                      const Address& neighbour) {
-  std::erase_if(attached_, [](const auto& each) { return each.expired(); });
-  if (!is_open() || attached_.size() == kMostAttached || endpoint_->route(peers_.insert(neighbour)) != "shm")
-    return nullptr;
-  const auto memory = std::make_shared<fabric::MachineMemory>(name, size_bytes / sizeof(std::uint64_t) + 1);
-  if (memory->words().empty()) return nullptr;
-  attached_.push_back(memory);
-  return {memory, memory->words().data()};
+  if (!is_open() || endpoint_->route(peers_.insert(neighbour)) != "shm") return nullptr;
+  return slot_memory_.attach(name, size_bytes);
 }
 
 bool EndpointChannel::is_open() const { return endpoint_ != nullptr && fabric::Access::state(*endpoint_)->is_open(); }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "job/collectives/channel.hpp"
+#include "job/collectives/slot_memory.hpp"
 #include "sennit/counter.hpp"
 #include "sennit/endpoint.hpp"
 
@@ -52,7 +53,7 @@ class EndpointChannel final : public Channel {
   std::size_t strangers_ = 0;  ///< How many senders `sender_of` has added to the peers.
   /// For each peer's number, whether its route was shared memory when it was first sent something.
   std::vector<std::optional<bool>> shares_memory_;
-  std::vector<std::weak_ptr<void>> attached_;
+  SlotMemory slot_memory_;
 };
 
 }  // namespace sennit::collectives

@@ -8,7 +8,14 @@
 
 namespace sennit::collectives {
 
-Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store)
+Hierarchy Hierarchy::even(std::size_t size, std::size_t fan_out) {
+  std::vector<Rank> ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  return {std::move(ranks), std::array{static_cast<std::uint32_t>(size)}, nullptr, fan_out};
+}
+
+Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store,
+                     std::size_t local_fan_out)
     : ranks_(Table(std::move(ranks)).kept_in(store)) {
   positions_ = Table<Position>::find_or_make(store, table_name("positions", ranks_.name()), size(), [this] {
     std::vector<Position> positions(size());
@@ -25,7 +32,7 @@ Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> mac
     std::vector<NodeId> leaves(machine_size);
     std::iota(leaves.begin(), leaves.end(), std::exchange(first, first + machine_size));
     std::uint8_t level = 0;
-    machines_.push_back(join(draft, std::move(leaves), kLocalFanOut, level));
+    machines_.push_back(join(draft, std::move(leaves), local_fan_out, level));
     first_network_level_ = std::max(first_network_level_, level);
   }
   std::uint8_t level = first_network_level_;

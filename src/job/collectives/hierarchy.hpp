@@ -48,7 +48,10 @@ class Hierarchy {
   };
 
   /// Builds the tree. `ranks` are in the order of their positions, and `machine_sizes` cuts them into machines.
-  Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store = nullptr);
+  Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store = nullptr)
+      : Hierarchy(std::move(ranks), machine_sizes, store, kLocalFanOut) {}
+  /// A tree of one machine whose positions are its ranks, with a fan-out from 3 to `kLocalFanOut`.
+  static Hierarchy even(std::size_t size, std::size_t fan_out);
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(ranks_.size()); }
   Rank rank_at(Position position) const { return ranks_[position]; }
@@ -85,6 +88,9 @@ class Hierarchy {
     std::vector<Node> nodes;
     std::vector<NodeId> children;
   };
+
+  Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes, TableStore* store,
+            std::size_t local_fan_out);
 
   /// Joins nodes under new ones until one is left, and returns that. `level` is left above the last one used.
   NodeId join(Draft& draft, std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level);

@@ -11,8 +11,6 @@ namespace {
 
 using Kind = Collective::Kind;
 
-// A group gets slots only after so many calls, since finding the memory costs as much as some dozens of them.
-constexpr std::uint64_t kCallsBeforeSlots = 32;
 // Ranks that never come together, as when they share cores, wait in vain in one of so many calls.
 constexpr std::uint64_t kLongestStride = 256;
 
@@ -37,21 +35,6 @@ ConstBytes own_part(const Call& call) {
   return call.rank() == arguments.root ? arguments.out : Bytes();
 }
 
-/// Returns the value of a subtree, which is put in `room` unless the node is a leaf.
-const std::byte* combined(const SharedSlots& slots, const Hierarchy& tree, NodeId node, const Reduction& reduction,
-                          Bytes room) {
-  if (tree.is_leaf(node)) return slots.part_of(tree.rank_at(node));
-  alignas(kCacheLine) std::array<std::byte, SharedSlots::kMostBytes> spare;
-  const std::size_t elements = room.size() / reduction.element.size_bytes;
-  const std::byte* left = combined(slots, tree, tree.children(node).front(), reduction, room);
-  for (const NodeId child : tree.children(node).subspan(1)) {
-    reduction.combine(room.data(), left, combined(slots, tree, child, reduction, {spare.data(), room.size()}),
-                      elements);
-    left = room.data();
-  }
-  return left;
-}
-
 void take_result(const Call& call, const SharedSlots& slots) {
   const Arguments& arguments = call.arguments();
   const bool is_root = call.rank() == arguments.root;
@@ -62,7 +45,10 @@ void take_result(const Call& call, const SharedSlots& slots) {
     const DefaultFloatMode default_mode;
     const Hierarchy& tree = call.layout().by_machine();
     const Bytes result = arguments.out.first(arguments.in.size());
-    combined(slots, tree, tree.root(), arguments.reduction, result);
+    const std::size_t elements = result.size() / arguments.reduction.element.size_bytes;
+    slots.combine(tree, result, [&](void* value, const void* left, const void* right) {
+      arguments.reduction.combine(value, left, right, elements);
+    });
     finish_reduction(arguments.reduction, result, tree.size());
   }
 }
@@ -74,7 +60,7 @@ std::uint64_t OneMachine::count(const Arguments& arguments, const Layout& layout
   return is_one_machine && suits_slots(arguments) ? ++suitable_calls_ : 0;
 }
 
-bool OneMachine::opens_slots(const Call& call) { return call.number_for_slots() == kCallsBeforeSlots; }
+bool OneMachine::opens_slots(const Call& call) { return call.number_for_slots() == SharedSlots::kCallsBeforeOpening; }
 
 Task OneMachine::open_slots(Call& call) {
   OneMachine& self = call.one_machine();

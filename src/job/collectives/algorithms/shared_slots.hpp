@@ -13,7 +13,7 @@
 #include <span>
 
 #include "base/cache_line.hpp"
-#include "job/collectives/tags.hpp"
+#include "job/collectives/hierarchy.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::collectives {
@@ -21,6 +21,8 @@ namespace sennit::collectives {
 class SharedSlots {
  public:
   static constexpr std::size_t kMostBytes = 512;
+  /// A group gets slots only after so many calls, since finding the memory costs as much as some dozens of them.
+  static constexpr std::uint64_t kCallsBeforeOpening = 32;
 
   static std::size_t bytes_for(std::size_t ranks);
 
@@ -44,6 +46,11 @@ class SharedSlots {
   }
   /// What a rank offered to the last meeting. It stays there until this rank begins its next call.
   const std::byte* part_of(Rank rank) const { return slots()[rank].part.data(); }
+  /// Combines those parts as a tree of two or more ranks orders them, by calls of `operation(result, left, right)`.
+  template <class Operation>
+  void combine(const Hierarchy& tree, Bytes result, Operation operation) const {
+    combined(tree, tree.root(), result, operation);
+  }
 
  private:
   /// Processors fetch cache lines in pairs.
@@ -63,6 +70,19 @@ class SharedSlots {
   std::span<Slot> slots() const { return {slots_ + stamp_ % 2 * ranks_, ranks_}; }
   std::atomic<std::uint64_t>& verdict() const { return verdicts_[stamp_ % 2].word; }
   std::uint64_t word_for(Verdict verdict) const { return stamp_ << 2 | static_cast<std::uint64_t>(verdict); }
+
+  /// Returns the value of a subtree, which is put in `room` unless the node is a leaf.
+  template <class Operation>
+  const std::byte* combined(const Hierarchy& tree, NodeId node, Bytes room, Operation& operation) const {
+    if (tree.is_leaf(node)) return part_of(tree.rank_at(node));
+    alignas(kCacheLine) std::array<std::byte, kMostBytes> spare;
+    const std::byte* left = combined(tree, tree.children(node).front(), room, operation);
+    for (const NodeId child : tree.children(node).subspan(1)) {
+      operation(room.data(), left, combined(tree, child, {spare.data(), room.size()}, operation));
+      left = room.data();
+    }
+    return left;
+  }
 
   void arrive(Sequence sequence, std::uint64_t signature, ConstBytes part);
   bool all_present() const;
