@@ -2,7 +2,7 @@
 
 MPICH keeps its own shared memory, and polls Sennit beside it in every turn of every wait. Each such poll made a system call, unless the loop had found nothing for 30 µs,
 which between the messages of one machine it never has. An independent study of 9eaccee6, made by a model, found that reading the socket every 20 µs gave MPICH's ping-pong of 8 bytes a speed of 1.25,
-and Open MPI's own shared memory beside Sennit 1.5 to 1.8. It did not measure what the first datagram pays. [A wait in MPI's slots](shared-slots.md) polls in the same way.
+and Open MPI's own shared memory beside Sennit 1.5 to 1.8. It did not measure what the first datagram pays. [A wait in MPI's slots](mpi-collectives.md) polls in the same way.
 
 ## The rule
 
@@ -18,4 +18,16 @@ So a datagram is late by at most 0.4% of the silence before it. The ratio is the
 
 ## Figures
 
-On a busy Zen 5 machine, in five turns, MPICH 5.0.2's ping-pong of 8 bytes took 1.40 to 1.78 µs one way, where it had taken 1.74 to 1.96.
+On an idle AMD EPYC of 32 cores, with LTO, old and new took three turns each. The times are in µs.
+
+| | before | after |
+|---|---|---|
+| MPICH 5.0.2, ping-pong of 8 bytes, one way | 2.25, 1.89, 2.09 | 1.68, 1.45, 1.36 |
+| the same with 1 KB | 2.39, 2.30, 2.40 | 2.09, 1.48, 1.44 |
+| MPICH's own barrier among 24 ranks | 3.87, 3.11, 3.62 | 2.95, 3.24, 3.43 |
+| a datagram to a thread that polls, after 0.5 ms of quiet, median of 150 | 21, 16, 17 | 24, 16, 9 |
+| after 3 ms | 11, 11, 18 | 15, 19, 14 |
+| after 10 ms | 65, 36, 24 | 35, 43, 43 |
+
+By the rule the first datagram should be 6 µs later on average after 3 ms, and 10 µs after 10 ms. That agrees with these runs, whose noise is as large.
+Most of what is left of MPICH's ping-pong is its own `sched_yield`, which it makes over UCX too.

@@ -46,5 +46,5 @@ ranks agree, where Open MPI lets one overlap the next.
 
 ## What is left
 
-Groups that span machines do not use slots for their local stage. Nor do requests, custom operations, `Job::barrier`, or MPI's collectives.
+Groups that span machines do not use slots for their local stage. Nor do requests, custom operations, or `Job::barrier`. [MPI's collectives](mpi-collectives.md) came later.
 A call to which a rank comes more than 50 µs late takes as long as before, counted from that rank's arrival.

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <climits>
+#include <utility>
 
 namespace sennit::plugin::open_mpi {
 namespace {
@@ -44,7 +45,8 @@ int find_machines(void* group, void* module, Machines& found) {
   gethostname(name.data(), HOST_NAME_MAX);
   const std::uint64_t host = std::hash<std::string_view>{}(name.data());
   std::vector<std::uint64_t> hosts(ranks);
-  const int error = all_gather(&host, sizeof host, mpi().packed, hosts.data(), sizeof host, mpi().packed, group, module);
+  const int error =
+      all_gather(&host, sizeof host, mpi().packed, hosts.data(), sizeof host, mpi().packed, group, module);
   if (error == 0) found = Machines(hosts, rank);
   return error;
 }
@@ -52,7 +54,8 @@ int find_machines(void* group, void* module, Machines& found) {
 Messages::Receive Messages::receive(std::byte* at, std::size_t bytes, int rank) {
   using Start = int(void*, std::size_t, Datatype, int, int, void*, void**);
   Receive posted{nullptr, bytes};
-  note(reinterpret_cast<Start*>(selected_pml[kIrecvSlot])(at, bytes, mpi().packed, rank, tag_, group_, &posted.request));
+  note(
+      reinterpret_cast<Start*>(selected_pml[kIrecvSlot])(at, bytes, mpi().packed, rank, tag_, group_, &posted.request));
   return posted;
 }
 

@@ -1,6 +1,7 @@
-// Who sends what in an all-to-all of two stages. In the first stage each rank gives the block for a rank in seat s to its own neighbour in seat s, the *forwarder*, counting
-// round again if its machine has fewer seats. In the second, a forwarder sends each of those ranks the blocks of its
-// whole machine. So a rank receives one message from each other machine, and not one from each of their ranks.
+// Who sends what in an all-to-all of two stages. In the first stage each rank gives the block for a rank in seat s to
+// its own neighbour in seat s, the *forwarder*, counting round again if its machine has fewer seats. In the second, a
+// forwarder sends each of those ranks the blocks of its whole machine. So a rank receives one message from each other
+// machine, and not one from each of their ranks.
 #pragma once
 
 #include <vector>

@@ -9,11 +9,6 @@
 namespace sennit::plugin::open_mpi {
 namespace {
 
-bool is_predefined(Datatype type) {
-  constexpr std::uint16_t kPredefined = 0x200;  // OMPI_DATATYPE_FLAG_PREDEFINED.
-  return (flags_of(type) & kPredefined) != 0;
-}
-
 /// A send that is still pending needs its datatype no more: mtl/ofi has packed the data, or has its address.
 struct Free {
   static int repaired(void*** request) {

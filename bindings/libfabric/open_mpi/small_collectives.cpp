@@ -95,10 +95,10 @@ std::optional<int> in_lockstep(void* group, void* module, Bytes value, const Ope
   return kNoMemory;
 }
 
-bool is_predefined(const void* op) {
+bool is_predefined_operation(const void* op) {
   static const auto all = [] {
-    constexpr std::array kNames{"sum",  "max", "min", "maxloc", "minloc", "prod",
-                                "land", "lor", "lxor", "band",  "bor",    "bxor"};
+    constexpr std::array kNames{"sum",  "max", "min",  "maxloc", "minloc", "prod",
+                                "land", "lor", "lxor", "band",   "bor",    "bxor"};
     std::array<const void*, kNames.size()> found{};
     std::ranges::transform(kNames, found.begin(),
                            [](const char* name) { return find_in_mpi((std::string("ompi_mpi_op_") + name).c_str()); });
@@ -112,7 +112,7 @@ struct AllReduce {
   static int repaired(const void* from, void* to, int count, Datatype type, void* op, void* group, void* module) {
     const DatatypeFields fields = fields_of<DatatypeFields>(type);
     const std::size_t bytes = count * fields.extent();
-    if (bytes <= LockstepGroup::kMostBytes && fields.is_predefined() && is_predefined(op)) {
+    if (bytes <= LockstepGroup::kMostBytes && is_predefined(type) && is_predefined_operation(op)) {
       alignas(kCacheLine) std::array<std::byte, LockstepGroup::kMostBytes> value;
       if (fields.size != fields.extent()) std::fill_n(value.begin(), bytes, std::byte{});  // The gaps travel too.
       // Only Open MPI touches the program's buffers, since they may be a GPU's.

@@ -86,7 +86,6 @@ Fields fields_of(const void* object) {
 
 /// Those of `opal_datatype_t`.
 struct DatatypeFields {
-  bool is_predefined() const { return (flags & 0x200) != 0; }  // OMPI_DATATYPE_FLAG_PREDEFINED.
   std::size_t extent() const { return upper_bound - lower_bound; }
 
   std::uint16_t flags, id;
@@ -96,6 +95,11 @@ struct DatatypeFields {
 };
 
 inline std::uint16_t flags_of(Datatype type) { return fields_of<DatatypeFields>(type).flags; }
+
+inline bool is_predefined(Datatype type) {
+  constexpr std::uint16_t kPredefined = 0x200;  // OMPI_DATATYPE_FLAG_PREDEFINED.
+  return (flags_of(type) & kPredefined) != 0;
+}
 
 struct Layout {
   explicit Layout(Datatype type) {

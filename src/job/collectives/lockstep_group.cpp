@@ -77,11 +77,11 @@ LockstepGroup::LockstepGroup(std::span<const std::vector<int>> machines, std::si
   local_rounds_ = rounds_in(seats_, seat, [&](Position other, std::size_t, std::size_t) {
     return static_cast<Rank>(machines[own_machine][other]);
   });
-  network_rounds_ =
-      rounds_in(Hierarchy::even(machines.size(), fan_out_among(machines)), own_machine,
-                [&](Position machine, std::size_t its_child, std::size_t own_child) {
-                  return static_cast<Rank>(machines[machine][gateway_seat(machines[machine].size(), its_child, own_child)]);
-                });
+  network_rounds_ = rounds_in(
+      Hierarchy::even(machines.size(), fan_out_among(machines)), own_machine,
+      [&](Position machine, std::size_t its_child, std::size_t own_child) {
+        return static_cast<Rank>(machines[machine][gateway_seat(machines[machine].size(), its_child, own_child)]);
+      });
   for (Round& round : network_rounds_) {
     std::erase_if(round.links,
                   [&](const Link& link) { return gateway_seat(seats_.size(), round.own_child, link.child) != seat; });

@@ -44,7 +44,8 @@ static void locate(MPI_Comm group, int salt) {
   } in[2], out[2] = {{.gap = 7}, {.gap = 7}};
   for (int i = 0; i < 2; ++i) in[i].value = (rank_in(group) + salt + i) % size_of(group), in[i].rank = rank_in(group);
   MPI_Allreduce(in, out, 2, MPI_DOUBLE_INT, MPI_MINLOC, group);
-  for (int i = 0; i < 2; ++i) CHECK(out[i].value == 0 && (out[i].rank + salt + i) % size_of(group) == 0 && out[i].gap == 7);
+  for (int i = 0; i < 2; ++i)
+    CHECK(out[i].value == 0 && (out[i].rank + salt + i) % size_of(group) == 0 && out[i].gap == 7);
 }
 
 static void keep_left(void* left, void* right, int* count, MPI_Datatype* type) {
@@ -123,7 +124,8 @@ static void check_many(int with_slots) {
   MPI_Barrier(MPI_COMM_WORLD);  // The first datagrams bring segments of their own.
   const int before = segments();
   for (int turn = 0; turn < 2; ++turn) {
-    for (int i = 0; i < GROUPS; ++i) MPI_Comm_split(MPI_COMM_WORLD, 0, rank_in(MPI_COMM_WORLD) * (i + turn) % 5, &groups[i]);
+    for (int i = 0; i < GROUPS; ++i)
+      MPI_Comm_split(MPI_COMM_WORLD, 0, rank_in(MPI_COMM_WORLD) * (i + turn) % 5, &groups[i]);
     for (int call = 0; call < 36 * GROUPS; ++call) sum(groups[call % GROUPS], 2, call / 3);
     CHECK(segments() == before + (with_slots ? 16 : 0));
     for (int i = 0; i < GROUPS; ++i) MPI_Comm_free(&groups[i]);
