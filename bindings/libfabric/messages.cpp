@@ -16,7 +16,8 @@ constexpr Tag tag_among(Tag tag, Tag /*ignore*/ = 0) { return tag; }
 constexpr Tag ignore_among() { return 0; }
 constexpr Tag ignore_among(Tag /*tag*/, Tag ignore) { return ignore; }
 
-ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
+[[gnu::always_inline]] inline ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer,
+                                                   const ReceiveOptions& options) {
   if (buffer.size_bytes() == 0 && next_receive_is_watch) [[unlikely]] {
     next_receive_is_watch = false;  // The MPI may poll, and post others, before it returns.
     return posted(endpoint.native().watch(endpoint.source(from), options));

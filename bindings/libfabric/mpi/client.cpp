@@ -85,23 +85,15 @@ bool is_called_by_mpi() {
   return (libraries_of_mpi().empty() && is_on(kMpi)) || has_mpich_linked_in();
 }
 
-bool is_of_blocking_call(const void* context) {
-  struct Stack {
-    void* start = nullptr;
-    std::size_t size = 0;
-  };
-  thread_local const Stack stack = [] {
-    Stack found;
-    if (pthread_attr_t attributes; pthread_getattr_np(pthread_self(), &attributes) == 0) {
-      pthread_attr_getstack(&attributes, &found.start, &found.size);
-      pthread_attr_destroy(&attributes);
-    }
-    return found;
-  }();
-  // Not the stack's lower end: without a limit on its size, the heap may grow into that.
-  const auto at = reinterpret_cast<std::uintptr_t>(context), start = reinterpret_cast<std::uintptr_t>(stack.start);
-  const auto frame = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
-  return start <= frame && frame < at && at < start + stack.size;
+void ThreadStack::find() {
+  void* lowest = nullptr;
+  std::size_t size = 0;
+  if (pthread_attr_t attributes; pthread_getattr_np(pthread_self(), &attributes) == 0) {
+    pthread_attr_getstack(&attributes, &lowest, &size);
+    pthread_attr_destroy(&attributes);
+  }
+  start = reinterpret_cast<std::uintptr_t>(lowest);
+  end = std::max<std::uintptr_t>(start + size, 1);
 }
 
 bool is_in_call(void* code, std::initializer_list<std::string_view> calls) {

@@ -1,10 +1,13 @@
 // What the plug-in must know of a client that is an MPI library.
 #pragma once
 
+#include <cstdint>
 #include <initializer_list>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "bindings/libfabric/per_thread.hpp"
 
 namespace sennit::plugin {
 
@@ -16,9 +19,23 @@ bool is_called_by_mpi();
 /// that derive from that.
 bool has_mpich_linked_in();
 
+struct ThreadStack {
+  /// Finds that of the calling thread. `end` is then not 0, even if the system does not tell.
+  [[gnu::cold]] void find();
+
+  std::uintptr_t start = 0, end = 0;
+};
+
 /// Whether an operation with this context must end before the MPI call that posts it returns, so that the program
 /// cannot cancel it. That is known only of a context on the caller's stack, where Open MPI keeps that of MPI_Recv.
-bool is_of_blocking_call(const void* context);
+inline bool is_of_blocking_call(const void* context) {
+  ThreadStack& stack = PerThread<ThreadStack, ThreadStack>::value();
+  if (stack.end == 0) stack.find();
+  // Not the stack's lower end: without a limit on its size, the heap may grow into that.
+  const auto at = reinterpret_cast<std::uintptr_t>(context);
+  const auto frame = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+  return stack.start <= frame && frame < at && at < stack.end;
+}
 
 /// Whether the code belongs to one of these calls of MPI.
 bool is_in_call(void* code, std::initializer_list<std::string_view> calls);

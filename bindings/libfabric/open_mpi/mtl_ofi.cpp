@@ -49,7 +49,7 @@ bool screen_for_version_5(Completion& failure) {
 /// Open MPI 4 follows each read that finds something with another, before it lets the program reply. If the first has
 /// emptied the queue, the second is answered at once.
 ssize_t read_for_version_4(fid_cq* queue, void* entries, std::size_t count) {
-  static constinit thread_local bool just_emptied = false;
+  bool& just_emptied = PerThread<bool, struct JustEmptied>::value();
   RequestLock::note_read();
   Polls::note();
   if (std::exchange(just_emptied, false)) return -FI_EAGAIN;
@@ -108,7 +108,7 @@ struct Inject {
 
 ssize_t receive(fid_ep* endpoint, void* start, std::size_t size, void* descriptor, fi_addr_t from, Tag tag, Tag ignore,
                 void* context) {
-  last_receive_context = context;
+  LastReceiveContext::value() = context;
   return tagged_table.recv(endpoint, start, size, descriptor, from, tag, ignore, context);
 }
 

@@ -15,7 +15,7 @@ namespace {
 /// MPI_Irecv. Each of its requests holds the context of its receive at the same offset, which this finds out.
 struct StartReceive {
   static int repaired(void* buffer, std::size_t count, Datatype type, int from, int tag, void* group, char** request) {
-    last_receive_context = nullptr;
+    void*& last_receive_context = LastReceiveContext::value() = nullptr;
     const int error = original(buffer, count, type, from, tag, group, request);
     if (error == 0 && last_receive_context != nullptr)
       context_offset.store(static_cast<char*>(last_receive_context) - *request, std::memory_order_relaxed);
@@ -29,18 +29,19 @@ struct StartReceive {
 /// Unless other threads may call MPI, nobody can cancel those any more, so they need not outlast a rank that finalizes.
 class Waiting {
  public:
-  explicit Waiting(std::span<char*> requests) : requests_(requests), outer_(std::exchange(innermost_, this)) {}
+  explicit Waiting(std::span<char*> requests) : requests_(requests), outer_(std::exchange(Innermost::value(), this)) {}
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
-  ~Waiting() { innermost_ = outer_; }
+  ~Waiting() { Innermost::value() = outer_; }
 
   /// For Open MPI to call now and then while it polls. A request of another kind has no context at that offset.
   static int look() {
-    if (innermost_ == nullptr || *mpi().thread_multiple) return 0;
+    Waiting* const innermost = Innermost::value();
+    if (innermost == nullptr || *mpi().thread_multiple) return 0;
     const Time now = std::chrono::steady_clock::now();
-    if (!innermost_->since_) innermost_->since_ = now;
-    if (now - *innermost_->since_ < kLongWait) return 0;
-    for (char* const request : std::exchange(innermost_->requests_, {}))
+    if (!innermost->since_) innermost->since_ = now;
+    if (now - *innermost->since_ < kLongWait) return 0;
+    for (char* const request : std::exchange(innermost->requests_, {}))
       OpenEndpoints::of_process().cease_outlasting(request + StartReceive::context_offset);
     return 0;
   }
@@ -48,7 +49,7 @@ class Waiting {
  private:
   /// Finding a receive by its context takes a search, which only a wait this long can spare the time for.
   static constexpr Duration kLongWait = std::chrono::milliseconds(250);
-  static inline constinit thread_local Waiting* innermost_ = nullptr;
+  using Innermost = PerThread<Waiting*, Waiting>;
 
   std::span<char*> requests_;
   Waiting* outer_;
