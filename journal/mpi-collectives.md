@@ -22,4 +22,40 @@ Two limits were chosen by reasoning, and not swept: the 10 ms, and that a machin
 
 ## Figures
 
-FIGURES
+An idle AMD EPYC of 32 cores, with LTO and default settings, on `netlab`'s `clean`. All ran under Open MPI 5.0.11, unpinned, in three turns. The rival is UCX 1.22 over shared memory and tuned TCP.
+A figure is the median, in µs for a call, of up to 400 batches of 100 calls, and every sum is checked.
+
+| 24 ranks on one host | before | after | UCX, beside "after" |
+|---|---|---|---|
+| barrier | 12.7, 10.8, 16.5 | 1.35, 1.27, 1.40 | 3.61, 3.35, 3.44 |
+| all-reduce of 8 B | 13.5, 10.9, 13.5 | 1.96, 1.88, 2.21 | 3.13, 3.01, 2.86 |
+| all-reduce of 512 B | 15.0, 15.0, 14.9 | 4.68, 4.64, 5.19 | 8.58, 7.82, 7.40 |
+| broadcast of 8 B, the root rotating | 2.99, 2.84, 2.96 | 2.73, 2.75, 2.74 | 1.27, 1.15, 1.14 |
+| reduce of 8 B, likewise | 4.88, 4.04, 4.78 | 4.06, 4.25, 4.25 | 2.41, 2.19, 2.21 |
+
+With UCC turned on, the rival's barrier took 4.4 to 5.1 µs and its all-reduce 3.8 to 5.3.
+
+## What was left alone
+
+- **Broadcast and reduce.** In the slots they would take as long as a barrier or an all-reduce, which would halve the times above. But every rank would wait for the last one to arrive, where today a root or a leaf goes on at once.
+  That gains a microsecond in a loop of nothing else, and can lose any time in a program whose ranks are uneven. A broadcast's ranks may also give different datatypes.
+- **MPICH.** It has shared memory and a hierarchy of its own, and took 3.0 to 3.4 µs for the barrier and 3.8 to 4.1 for the all-reduce. The plug-in can replace only its public calls, and [an address that was looked up early](limits.md#an-early-address-of-an-mpich-call) still leads to MPICH's own.
+  So two ranks could take different ways, and hang. Our messages would also need a second communicator for each, of which MPICH has few.
+- **Machines with one rank each.** A direct exchange among four takes three sends in a row, and recursive doubling two trips, which cost about the same. This was not measured.
+
+## The plug-in's own cost
+
+`bench/run instructions -c mpi-shm` counts the instructions of one small send and its receive. Each use of a `thread_local` in a library that is loaded at run time calls `__tls_get_addr`.
+The thread that loads the plug-in now has plain variables, and two helpers of a receive are inlined. That took 4,415 instructions to 4,213 under Open MPI 4, and 4,361 to 4,285 under Open MPI 5.
+There the plug-in keeps about 340, of which no function has more than 91: they fill in the options of a post, and copy a completion into libfabric's form.
+
+The model `initial-exec` would spare all such calls, but `dlopen` fails once other libraries have used up the room for it. Descriptors (`-mtls-dialect=gnu2`) are known to overwrite vector registers in older versions of glibc. Neither was tried.
+
+## No pml of our own
+
+The study's lean engine in the place of Open MPI 4's pml had 1.1 to 1.35 of UCX's speed. It was to be built only as a proper component that replaces patches of Open MPI's tables, and adds none. That does not hold:
+
+- A component is compiled against the inner headers of one series, for its requests, communicators and convertors. conda-forge's Open MPI 5 does not install those, and the plug-in is one file that serves 4 and 5.0 alike.
+  Without the headers it would be more tables of guessed offsets, and far larger ones.
+- It must fall back on `pml/cm` for any version that it does not know, and for that the repairs of `pml/cm` and `mtl/ofi` must stay. It would replace none.
+- The trial had no probes, cancels, persistent or buffered sends, derived datatypes or threads. Those are where `pml/cm` has the faults that the layer repairs.
