@@ -35,6 +35,37 @@ A figure is the median, in µs for a call, of up to 400 batches of 100 calls, an
 
 With UCC turned on, the rival's barrier took 4.4 to 5.1 µs and its all-reduce 3.8 to 5.3.
 
+A second series had the lean local path on both sides. The rival ran with and without `coll/han`, and the table gives the faster of the two.
+
+| | before | after | UCX | speed, by medians |
+|---|---|---|---|---|
+| 1 x 24, barrier | 13.3, 14.8, 13.8 | 1.43, 1.32, 1.35 | 3.50, 4.01, 3.40 | 2.6 |
+| all-reduce of 8 B | 13.3, 12.0, 11.0 | 2.05, 1.94, 1.98 | 3.18, 3.39, 3.18 | 1.6 |
+| all-reduce of 512 B | 15.7, 15.7, 13.8 | 5.06, 5.05, 4.73 | 8.13, 9.49, 8.42 | 1.7 |
+| 3 x 8, barrier | 83, 101, 84 | 21.5, 25.0, 22.4 | 68, 65, 66 | 2.9 |
+| all-reduce of 8 B | 63, 67, 64 | 22.0, 24.1, 22.2 | 45, 49, 46 | 2.1 |
+| all-reduce of 512 B | 66, 75, 66 | 26.6, 26.8, 27.2 | 52, 53, 55 | 2.0 |
+| 4 x 2, barrier | 41, 43, 50 | 46, 34, 34 | 37, 38, 40 | 1.1 |
+| all-reduce of 8 B | 44, 46, 40 | 45, 36, 33 | 32, 38, 39 | 1.1 |
+
+At 4 x 2 a machine has two gateways for three other machines, so there are two levels, as in recursive doubling.
+A communicator that gets no slots took 12.2 to 13.6 µs for the barrier among 24 ranks, and 12.8 to 14.4 for the all-reduce. So within a machine all of the gain is the slots', and the way by messages is about as fast as Open MPI's own.
+
+**The solver of `bench/run mpi` gains nothing.** It spells out its sums with `MPI_Sendrecv`, and at 4 x 1 no ranks share a machine anyway. A copy that calls `MPI_Allreduce` took these µs for an iteration. UCX had `coll/han` here.
+
+| | before | after | UCX |
+|---|---|---|---|
+| 3 x 8 | 182, 197, 186 | 130, 118, 127 | 148, 165, 148 |
+| 4 x 2 | 151, 165, 149 | 173, 140, 134 | 206, 178, 197 |
+| 4 x 1, where nothing has changed | 103, 130, 150 | 119, 126, 111 | 110, 118, 125 |
+
+The first series lost its runs at 3 x 8, since the daemons of Open MPI 5 on `netlab`'s hosts removed each other's folders in the shared `/tmp`. Each now has its own.
+
+## Checks
+
+mpi4py 4.1's 64 files of tests ran on Open MPI 5.0.11. With 3 ranks on one host all passed but `test_ulfm`, whose three known cases failed. At 2 x 2 on two busy cores, that and `test_spawn` failed as they did before, and three files met a limit of 60 s.
+Of those, `test_rma` passed with more time, `test_io` stood still at the same case without this change, and `test_rma_nb` was not run again. Four ranks that were stopped at random, for up to 20 ms at a time, got 345,000 sums right, on one host and at 2 x 2 with loss.
+
 ## What was left alone
 
 - **Broadcast and reduce.** In the slots they would take as long as a barrier or an all-reduce, which would halve the times above. But every rank would wait for the last one to arrive, where today a root or a leaf goes on at once.
