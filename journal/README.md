@@ -56,7 +56,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [job-names.md](job-names.md): a required name keeps jobs apart, where counts of launches did not.
 - [lanes.md](lanes.md): several threads and flows for one large transfer.
 - [machine-link.md](machine-link.md): one failure detector for each machine, and who speaks for it. [late-errors.md](late-errors.md) says what may count as an overload there, and who gets a scarce keepalive. [port-leases.md](port-leases.md) narrows the excuses.
-- [agent.md](agent.md): a reported lag in place of inferred overload, and an agent that speaks for processes which are held up. Both are only patches.
+- [agent.md](agent.md): a reported lag in place of inferred overload, and two agents that speak for processes which are held up. They are only patches, and the page says why.
 - [nccl.md](nccl.md): the plug-in for NCCL, and what a GPU that polls its buffers needs.
 - [mpi-collectives.md](mpi-collectives.md): Open MPI's barrier and small all-reduce in shared slots, and why there is no pml.
 - [mpi-all-to-all.md](mpi-all-to-all.md): Open MPI's all-to-all in two stages, and up to what size that pays.

@@ -1,12 +1,65 @@
 # A reported lag, and an agent for each machine
 
-**Neither is in the library yet.** They are one series of eight commits on 4c556709, [agent.patch](patches/agent.patch), for `git am`.
-It passes [the checks below](#what-passes). It misses two conditions for merging, which need a decision:
+**Neither is in the library.** They were to be merged only if liveness became smaller than at 9eaccee6, and P4 no weaker. There are two designs, for `git am`.
 
-- Liveness is [larger](#the-size), with 10,063 lines against 9,638 at 9eaccee6.
-- A cut of one pair of ports at a process that lags by over 2.5 s is reported late, where the library now reports it in 10 s. That [cannot be had](#what-cannot-be-had) together with waiting for such a process.
+| | lines of liveness | P4 | the night on crowded cores |
+|---|---|---|---|
+| 9eaccee6 | 9,638 | | gave live ranks up |
+| the library at 3b0b47e5 | 9,938 | as before | gave nobody up [at 256 ranks on a core](#the-nights) |
+| [reported-lag.patch](patches/reported-lag.patch), on 4c556709: a lag, and an agent that counts unread bytes | 10,063, on a base of 9,859 | [weaker](#what-cannot-be-had) | better than its base, in one run |
+| [agent.patch](patches/agent.patch), on 3b0b47e5: an agent that gives [receipts](#receipts) | 10,205 | as before, in its staged cases | no gain has been shown |
 
-Figures are simulated unless they say otherwise. Real runs had four cores of a busy AMD Zen 5 machine, and are single runs.
+Figures are simulated unless they say otherwise. Real runs had three or four cores of a busy AMD Zen 5 machine, and are single runs unless a count is given.
+
+## Why neither was merged
+
+**The released promise covers the case that the lag gives up.** It lets a fault of one pair of ports be reported late only above 170 sessions. So that number is part of the promise, and not just of the code.
+A process whose socket overflows has no evidence of any one waiter's packets. It must be waited for above 170 sessions, as the starved gather demands, and be reported in 10 s below. Nothing else tells those two histories apart.
+By this reasoning, no rule without a count of sessions keeps both.
+
+**The lines are not there to delete.** Nearly all of the files in [the table](#the-size) were read again, and a search for copied code found only one likeness of shape in them. Three simplifications removed 44 lines, 38 of them in those files:
+a probe's watch became a request, the endpoint table keeps times as times, and a report's lists are encoded in one place. Membership is a third of the count, and is agreement, teams and spares, which no agent replaces.
+Receipts make only the check of starvation needless, which is 46 lines. They cost a packet for each waiter, so they cannot replace the excuses and the respite, which are for hubs that cannot afford that.
+
+**The lock cannot be avoided instead.** `MAP_POPULATE` holds the address space for reading, so any `shmat`, `mmap`, `munmap` or `mprotect` waits, and the C library's allocator makes the last three.
+The study below found the progress thread in `shmat` at a first contact, and in `mmap` and `mprotect` during the night. Attaching earlier would pass its check and leave the fault, so that was not done.
+A cure needs an allocator of the library's own, over space that is reserved at the start. `allocating_rank_is_given_up` still fails after 9.0 s. Two attempts to sample that wait again caught nothing.
+
+## Receipts
+
+The agent finds sockets with unread packets by `sock_diag`, borrows one by `pidfd_getfd` if its oldest packet is 0.2 s old, and peeks at them all. Each header has its sender's clock in the clear.
+If the process has a runnable thread, the agent echoes each sender's latest padded packet in a signed receipt, **from the borrowed socket**. That passes between the same two ports as a real answer, so the waiter takes it as one.
+It needs no lag, no mark of the rank's, no lease, no port of its own and no new packet from the waiter. It finds spare sockets and further adapters by their inodes, although no test has tried those.
+
+| check | result |
+|---|---|
+| seven staged cases on 1,200 seeds each, at 0, 1 and 10% loss: waiting for a minute, a short cut and a pause of the agent, a stop, a cut of one pair either way, one that turns, and a narrowed port | all pass |
+| the same before packets in envelopes got receipts | 2 seeds gave the rank up, since loss had made a waiter change its path |
+| `allocating_rank_is_given_up`, real | delivered after 18.7 s |
+| a process that spins with the domain's lock, real | waited for over UDP too |
+
+What is left of it:
+
+- **It has not helped the night,** and it failed one that the library passed. That was not traced. One thread with the same share of a core as each rank may be too slow to peek at so many sockets.
+- A rank counts as paused, as it does now, once its socket is full, on a detour or another flow, and where `pidfd_getfd` is refused, as between siblings under Yama.
+- An agent that is paused while it holds a socket keeps that port bound, and one that is killed then leaves its offset for peeking set. No test stages those.
+- The agent cannot verify a session's packet. Whoever sees the session's id could collect receipts for future timestamps. A receipt should carry its machine's clock, and be refused when old.
+- Only its own tests, and those of `wire` and the witnesses, were run. The protocol's page and the Wireshark dissector lack the new packet.
+
+## The nights
+
+These are real, on three cores, with default settings, and have two or three steps. 12 x 64 on three cores is as crowded as 32 x 64 on eight.
+
+| hosts x ranks | ranks on a core | the library at 3b0b47e5 | with receipts |
+|---|---|---|---|
+| 3 x 192, plain and surviving | 192 | nobody was given up in 10 runs of each | not run |
+| 12 x 64, plain and surviving | 256 | the same | the same, in one surviving run |
+| 20 x 64, surviving | 427 | nobody was given up | live ranks lost touch, and it had not ended after 80 s |
+| 32 x 64, plain and surviving | 683 | both gave live ranks up | so did both |
+
+In two surviving runs of 12 x 64, a rank logged that it suspected one that had closed. Both ended well, without a recovery.
+
+The rest of this page is about `reported-lag.patch`.
 
 ## The problem
 
@@ -65,7 +118,7 @@ Three cases stay late. In each, the waiter and the agent see the same for 10 s i
 The library now reports the left column in time, below 170 sessions, by giving up the right one as well. For a lag of 2.5 to 4.5 s the second history also needs a run of lost packets. The series keeps 1.5 s for those, as it does after a pause.
 When it does wait, the error comes 8.5 s and the lag after the last answer, although about 7.2 s and the lag might do.
 
-This holds for what `sock_diag` tells, which is bytes and drops without senders. An agent that borrowed the socket with `pidfd_getfd`, and peeked, could tell the first two apart until the socket is full. It would also learn of strangers. That was not built.
+This holds for what `sock_diag` tells, which is bytes and drops without senders. An agent that borrowed the socket with `pidfd_getfd`, and peeked, could tell the first two apart until the socket is full. It would also learn of strangers. [Receipts](#receipts) do that.
 
 ## The agent
 
@@ -153,5 +206,5 @@ The three mends of behaviour each have a test that fails without them, and `Deto
 - **Tests that lose force.** Drops no longer make a process behind, so `PairOfPortsAtHub`, `NarrowedHub` and the cases of `RationedKeepalives` that stage that by drops need a real lag.
   `long_cut_fails_peer_early` and seed 2000731058667 became ordinary tests, but may only have become other runs.
   `SpellsOfLoss.AddNothingToAnOutageIfTheLossIsKnown` passes on 1 of 20 seeds, with or without the series.
-- **The known issues** about slow roots, hubs that meet thousands at once and late readers remain. [A cut that turns](bugs/cut_that_turns_passes_for_overload.md) was not tried.
+- **The known issues** about slow roots, hubs that meet thousands at once and late readers remain. [A cut that turns](bugs/cut_that_turns_passes_for_overload.md) has since been fixed without it.
 - When the series is merged, rewrite the top of this page and its line in the index, and delete the patch.
