@@ -37,6 +37,7 @@ Most of the last row was measured with 4 MiB, which is the same for blocks that 
 | A backlog is spread from 256 KB while it is awake | -0.9, +0.9 | -4.7, -2.2 | |
 | The longest backlog goes first | -0.2, +0.3 | +2.0, -0.3 | 3 x 8: -2.0 |
 | Workers read and open once 1 MiB is granted, as at a gather's root | -1.0 | -2.6 | 3 x 8: -3.6 |
+| Bundles do not rest during bulk; or not while eight small turns wait | | | 3 x 8: +2; -1. 2 x 14: +2; +1. 8 x 3: -1; -3 |
 | Delayed ACKs wait 20 ms, and not 2 | -0.6, +0.1 | +1.8, +0.1 | 3 x 8: +0.6; 2 x 14: +1.1; on a Zen 5, 8 ranks on one core: +2.6 ± 1.5; 24 on two: +2.4 ± 1.5 |
 
 **The ACK of a delivery ACK** is at most what the last row saves, since on idle cores it mostly rides with the next step's data, or leaves while its sender waits. We designed two ways to be rid of it, and built neither.
@@ -45,6 +46,23 @@ Most of the last row was measured with 4 MiB, which is the same for blocks that 
   and an endpoint that closes must wait for a peer that may have stopped long after it had all that it needed. That is a poor trade for 1 to 4%. It also saves nothing with a peer that is met only once.
 - *A mark in the ACK frame,* up to which every message is delivered unless the stream has said otherwise. That is state and not data, so it needs no ACK. It would take a message from three packets to two,
   and save up to 18 of [a crowded rank's 82 sends](dense-steps.md#the-counts). It must outlive the active session, and moves P1 from messaging into the transport. It is the lever to try for the largest jobs.
+
+## Results
+
+"Before" is 8a8a0ac8, and "after" is 78f0c3a2, which has other work too. These are seconds on one quiet Zen 3, with default settings and fresh seeds: the median and range of three runs in turns, with none left out.
+
+| | before | after | baseline | speed, before; after | goal |
+|---|---|---|---|---|---|
+| the night on `clean`, 4 x 2 | 0.702 (0.611-0.769) | 0.665 (0.652-0.903) | 0.801 (0.785-0.830) | 1.14; 1.20 | 1.3 |
+| the night on `clean`, 3 x 8 | 1.05 (0.962-1.05) | 1.01 (0.936-1.04) | 1.11 (1.08-1.19) | 1.07; 1.10 | 1.5 |
+| the night on `clean`, 2 x 14 | 0.923 (0.895-0.939) | 0.933 (0.856-0.956) | 1.10 (1.02-1.16) | 1.19; 1.18 | 1.5 |
+| the night on `wire`, 4 x 2 | 0.609 (0.551-0.719) | 0.571 (0.561-0.604) | 1.10 (0.867-1.11) | 1.80; 1.92 | 2 |
+| the night on `lossy`, 4 x 2 | 0.379 (0.351-0.388) | 0.335 (0.325-0.354) | 1.68 (1.60-1.72) | 4.44; 5.02 | 5 |
+| the all-to-all on `clean`, 4 x 2 | 0.585 (0.550-0.632) | 0.566 (0.533-0.582) | 0.395 (0.382-0.397) | 0.67; 0.70 | 0.9 |
+| phases on `clean`, 4 x 2 | 0.568 (0.560-0.592) | 0.544 (0.541-0.579) | 0.462 (0.446-0.465) | 0.81; 0.85 | 1 |
+
+**All the ranges of before and after overlap,** so whole runs prove no gain, although they agree with the switches. Only the goal on `lossy` is met, and barely.
+On `clean` this machine gave lower speeds than [the last](cost-per-byte.md#results), which had 1.28 and 1.17 at 4 x 2 and 3 x 8 for much the same code as "before".
 
 ## What stands in the way
 
