@@ -42,6 +42,9 @@ In 4 of 22 runs, a ping-pong of 256 KiB took over 1,000 µs each way, where it o
 The sender treated the last 128 bytes of a grant as spent, since they might not hold a record's head. But it asked for more only if its backlog reached beyond the grant. In between it did neither, and the next grant ended at the same place.
 **A backlog that ends within the grant may now leave whole.** Its heads may then pass the grant by 128 bytes, as urgent records already could. Asking would have cost a round trip. Afterwards, 25 runs on a Zen 5 took 69 to 106 µs.
 
+This and other changes of timing made the seeds of four open bugs into other runs, which fixes none of them. The starved gather shows again with seed 23, one of 61 that were tried.
+`heavy_loss_gives_up_live_peers`, `long_cut_fails_peer_early` and `rare_seeds_give_up_live_peers` have no new seeds yet, so `.ci/run open` fails for them.
+
 ## Where the rest goes
 
 These are from traces and profiles on a busy Zen 5.

@@ -112,7 +112,7 @@ static const sennit::test::Scenarios kTable{
      .open = "A gather to a root that takes 6 ms to send a packet fails in about one of 45 runs",
      .script = kFigure + R"sh(
       nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000 \
-        --network-seed 2
+        --network-seed 23
     )sh"},
 
     {.name = "rare_seeds_break_deadlines",
