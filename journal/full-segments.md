@@ -50,7 +50,7 @@ Now spare ones are freed once they outnumber the others by 256, and it needs 60.
 **A late ACK held a sender up for over a minute** (`sennit sim faults --mode drawn --seed 3500017719147`). A session that becomes active again took its grant and its last request both to end where its stream does.
 A replayed ACK frame then lowered the grant, so a request seemed to be unanswered, and none was sent. A keepalive repeats such a request, but those of a huge job are rationed. The fault is older than the bundles.
 
-The chaos trial `spokes` at seed 20173, with 51 faults and 9,436 parked turns, then broke no promise. Of about 7,000 fresh simulated fault runs, one other failed: seed 7000507012875,
+The chaos trial `spokes` at seed 20173, with 51 faults and 9,436 parked turns, then broke no promise. Of about 10,000 fresh simulated fault runs, one other failed: seed 7000507012875,
 which is of [a known kind](bugs/heavy_loss_gives_up_live_peers.md) and has no bundles.
 
 ## What else grows
@@ -64,9 +64,9 @@ All with `--per-host 64`. Nothing here grows much faster than the job.
 | `gather --size 4K --steps 1 --any-source`: time; packets | 144 ms; 0.31 million | 821 ms; 1.26 million |
 | `recovery --single-packets --calm-ms 700`: time; the busiest rank's packets | 151 ms; 3,934 | 201 ms; 4,467 |
 | `night --steps 1 --step-bytes 20000` | 49 ms | 205 ms, with as many packets for each rank |
-| `large-checkpoint --size 1K`: a restore | 4.7 ms | stopped after 200 s |
+| `large-checkpoint --size 1K`: a restore | 4.7 ms | stopped at 36 GB of the simulator's memory |
 
-The match requests grow tenfold because only the larger job has more senders than there is room for headers.
+The match requests grow tenfold presumably because only the larger job has more senders than there is room for headers. `collectives` and `all-to-all` are [too large for the simulator](named-gathers.md#what-grows-faster-than-the-job).
 
 ## Not done
 
