@@ -3,7 +3,7 @@
 A model listed 145 bugs, doubts and eased tests by reading that version's documents, journal and tests. Another compared each with today's tests and code. The classes are model-labelled.
 35 are fixed, 93 are open, 10 cannot be fixed, and 7 are no bugs. A row counts as open while any part of it is, and so does an alarm that was never explained.
 
-After "Fixed" comes the test that holds the fix. After "Open" comes the scenario that is expected to fail, or "none". What is open or impossible is among [the known issues](../README.md#known-issues).
+After "Fixed" comes the test that holds the fix. After "Open" comes the scenario that is expected to fail, or "none". What is open or impossible is among [the known issues](../docs/known-issues.md).
 [The index of bugs](bugs/README.md) has those that were found later.
 
 ## Lost data

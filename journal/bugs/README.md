@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
-README describes [the open ones](../../README.md#known-issues) for users.
+manual describes [the open ones](../../docs/known-issues.md) for users.
 
 ## Reproduced at 8a8a0ac8
 
