@@ -188,6 +188,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [leavers-evidence.md](leavers-evidence.md): a machine leaves only once a restore has been rehearsed without it.
 - [chained-jobs.md](chained-jobs.md): what chains of real jobs found, with every fault of disks and machines drawn together.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
+- [changes-0.5.md](changes-0.5.md): every addition and fix of 0.5, of which the changelog has a summary.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.
 - [applications.md](applications.md): MPI programs, PETSc and Python with encryption, a stall at the end of a grant, and where the gaps are.
