@@ -3,7 +3,7 @@
   bench/run scale                    every scenario at full size: 1,008 processes, 8,000 endpoints, 40 and 80 GB
   bench/run scale --small incast     a tenth of the size, or less
 
-Prints a Markdown table for each run. docs/scale.md says what each shows.
+Prints a Markdown table for each run. docs/internals/scale.md says what each shows.
 """
 
 import sys
