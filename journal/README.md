@@ -188,6 +188,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [leavers-evidence.md](leavers-evidence.md): a machine leaves only once a restore has been rehearsed without it.
 - [chained-jobs.md](chained-jobs.md): what chains of real jobs found, with every fault of disks and machines drawn together.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
+- [short-manual.md](short-manual.md): what left the README, the changelog and the users' pages, and the code that serves only old programs.
 - [changes-0.5.md](changes-0.5.md): every addition and fix of 0.5, of which the changelog has a summary.
 
 - [stall-guards.md](stall-guards.md): time limits of tests that excuse what others take from their cores.

@@ -1,6 +1,6 @@
 # Every change of 0.5
 
-The changelog of 0.5 had grown to over 13,000 words, since each fix had added a line, and the steps of upgrading were lost among them. [It](../CHANGELOG.md) now has a summary, and [a page of the manual](../docs/upgrading.md) has the steps.
+The changelog of 0.5 had grown to 7,800 words, since each fix had added a line, and the steps of upgrading were lost among them. [It](../CHANGELOG.md) now has a summary, and [a page of the manual](../docs/upgrading.md) has the steps.
 These are its other lines as they stood. Later ones overrule some earlier ones, and many concern faults that no release had.
 
 ## Added
