@@ -133,6 +133,23 @@ TEST_F(Backpressure, AReceiveFromAnyPeerAsksOnlyThoseWhoseHeldTagsMayMatch) {
   EXPECT_LE(crowd[kA].statistics.match_requests_sent, kSenders * kEach);
 }
 
+TEST_F(Backpressure, AReceiveThatNoHeldTagMatchesLetsNoNewMessagePassAHeldOne) {
+  settings.unexpected_messages = 0;
+  for (int i = 0; i < 8; ++i) ASSERT_OK(b()->send(kA, 0, {}, {}));
+  for (std::uint64_t i = 0; i < 2; ++i) ASSERT_OK(b()->send(kA, 1, {}, {.data = i}));
+  world().settle();
+  // The first receive has a round of its own, and the other two share the next.
+  ASSERT_OK(a()->receive(kB, 1, {}, {.context = context(1)}));
+  ASSERT_OK(a()->receive(kB, 1, {}, {.context = context(2)}));
+  ASSERT_OK(a()->receive(kB, 2, {}, {.context = context(3)}));
+  world().drain(kA, kB);
+  world().drain(kB, kA);
+  ASSERT_OK(b()->send(kA, 1, {}, {.data = 2}));
+  world().drain(kB, kA);
+  EXPECT_EQ(outcome(a(), 1).data, 0U);
+  EXPECT_EQ(outcome(a(), 2).data, 1U);
+}
+
 TEST_F(Backpressure, TheRestOfAnEagerPartThatCannotBeKeptStaysWithItsSender) {
   settings.unexpected_bytes = 0;
   ASSERT_OK(b()->send(kA, 1, payload, {.context = context(1), .more = true}));

@@ -1,4 +1,6 @@
 // P5: no packet is taken in that is older than the peer timeout, and none at all from an incarnation that was replaced.
+#include <map>
+
 #include "reliable/pair.hpp"
 #include "reliable/session/peer_clock.hpp"
 
@@ -253,6 +255,76 @@ TEST_P(OldPackets, NoSessionIsOpenedToAReplacedIncarnation) {
   a.replaced = a.named = b.incarnation;
   EXPECT_FALSE(deliver(a, b, 100, 10s));
   EXPECT_EQ(a.endings, std::vector{Errc::peer_unreachable});
+}
+
+/// Two sides that make first contact on a wire which holds many packets for up to twice the timeout.
+class SlowContact {
+ public:
+  SlowContact(std::uint64_t seed, bool encrypt) : random_(seed), a_(1, "a", "key", encrypt), b_(2, "b", "key", encrypt) {
+    a_.checks_bytes = b_.checks_bytes = false;  // Sessions may end on one side only.
+    wire_.now += random_.between({}, kTimeout);
+    a_.named_by = b_.named_by = wire_.now;
+    if (random_.chance(0.8)) a_.named = b_.incarnation;
+    if (random_.chance(0.8)) b_.named = a_.incarnation;
+    const Duration one_way = random_.between({}, kTimeout);
+    wire_.state = [this, one_way, slow = random_.fraction()](const Side& from, Packet& packet) {
+      const Duration usual = &from == &a_ ? one_way : 20us;
+      const Duration delay = random_.chance(slow) ? random_.between({}, 2 * kTimeout) : usual;
+      flights_.emplace(wire_.now + delay, Flight{&from == &a_ ? &b_ : &a_, wire_.now, packet});
+      return std::nullopt;
+    };
+  }
+
+  /// Returns how many session packets came too old.
+  std::size_t run() {
+    for (int post = 0; post < 8; ++post) {
+      const std::uint64_t bytes = random_.chance(0.5) ? 100 : 30'000;
+      random_.chance(0.7) ? a_.send_to(b_, bytes) : b_.send_to(a_, bytes);
+      run_until(wire_.now + random_.between({}, kTimeout));
+    }
+    return old_;
+  }
+
+ private:
+  struct Flight {
+    Side* to;
+    Time sent;
+    Packet packet;
+  };
+
+  void run_until(Time end) {
+    while (wire_.now < end) {
+      const std::size_t count = flights_.size();
+      const Time next = flights_.empty() ? end : std::min(end, flights_.begin()->first);
+      wire_.run(a_, b_, std::max(next - wire_.now, Duration(1)), [&] { return flights_.size() != count; });
+      if (!flights_.empty() && flights_.begin()->first <= wire_.now) land(flights_.extract(flights_.begin()).mapped());
+    }
+  }
+  void land(const Flight& flight) {
+    const Statistics& counts = flight.to->statistics;
+    const auto dropped = [&] { return counts.dropped_too_old + counts.dropped_no_session + counts.dropped_replayed; };
+    const std::uint64_t before = dropped();
+    flight.to->incoming.push_back(flight.packet);
+    while (flight.to->transport->receive(wire_.now)) continue;
+    if (wire_.now - flight.sent <= kTimeout || !wire::belongs_to_session(flight.packet)) return;
+    ++old_;
+    EXPECT_GT(dropped(), before);
+  }
+
+  Random random_;
+  Side a_, b_;
+  Wire wire_;
+  std::multimap<Time, Flight> flights_;
+  std::size_t old_ = 0;
+};
+
+TEST_P(OldPackets, NoneIsTakenHoweverThoseOfAFirstContactAreDelayed) {
+  std::size_t old = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    old += SlowContact(seed, GetParam()).run();
+  }
+  EXPECT_GT(old, 1000U);
 }
 
 TEST(PeerClock, FollowsAClockThatHasStoodStillOnceAPacketAnswersOurs) {
