@@ -85,3 +85,6 @@ The night at 3 x 64 took 6.4 and 6.7 s against 7.0 and 7.5, but other changes li
 - Messages of more than a packet are not parked. A gather of 32 MB from fewer than about 25,000 ranks therefore gains nothing.
 - A first hello, where no introduction is possible, goes directly. A dormant session parks its request and then its data, which takes two rounds.
 - Delivery ACKs for what a hub scatters go directly.
+
+A review of split packets and of the carrier's longer wait ran 2,186 simulated gathers of 72 to 192 ranks, with up to 15% of the packets lost, repeated and reordered.
+Cuts and pauses of 4.9 s, of the hub or of half of the senders, failed nothing. Lasting ones were reported within 10 s, and no byte was wrong.

@@ -20,3 +20,6 @@ An id has 31 bits. Those of one group's calls are consecutive, so they recur onl
 and matters only for a packet that the network has held for over 8.5 s.
 
 **What remains.** A program that makes no such collective, and libfabric's clients, are as before. A rank that has waited over 8.5 s in the latest collective takes no introductions until the next.
+
+**A review** held the packets of 2,000 first contacts for up to 18 s, with and without a milestone. None of 843,000 session packets that came too old was taken.
+No test of old packets had failed when `is_recent` was made to take data *with* a hello as sent since the session opened, and `NoneIsTakenHoweverThoseOfAFirstContactAreDelayed` now does.

@@ -80,6 +80,8 @@ The night counts code and shared pages too, and reports 15 to 26 MB in small job
 With the default room, 16,384 and 32,768 senders take 94 and 188 ms. **Each such receive still walks the list of held senders,** which costs the hub's processor, and the simulator does not charge for that. Tags that have no bits in common gain nothing.
 The first version let a peek hang when memory ran out, which `MatchingFuzz` found.
 
+A review let the watermark pass a receive even while earlier ones were being asked about, which breaks P2. The tests of backpressure and 400 fault seeds missed that, and `AReceiveThatNoHeldTagMatchesLetsNoNewMessagePassAHeldOne` now finds it.
+
 ## Not done
 
 Delivery ACKs for messages that came early, and those for what a hub scatters, still go directly.

@@ -19,7 +19,7 @@ manual describes [the open ones](../../docs/known-issues.md) for users.
 
 | bug | state | what happened |
 |---|---|---|
-| [cut_that_turns_passes_for_overload](cut_that_turns_passes_for_overload.md) | fixed | A one-way cut that changed its direction was reported after 13.2 s |
+| [cut_that_turns_passes_for_overload](cut_that_turns_passes_for_overload.md) | partly fixed | A one-way cut that changed its direction was reported after 13.2 s |
 
 ## Seen at 0b719a6d
 

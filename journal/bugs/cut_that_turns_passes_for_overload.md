@@ -1,6 +1,6 @@
 # A one-way cut that changes its direction passes for an overload
 
-**Found by** the trial `spokes` with seed 9200 and stock socket buffers, at 484db5e7. The bug is fixed.
+**Found by** the trial `spokes` with seed 9200 and stock socket buffers, at 484db5e7. It is fixed, except [for a question that is under way](#what-remains).
 
 **How it showed.** A host of 18 nodes received nothing for 8 s, and then, without a gap, could send nothing for 9 s. One node's operations failed only after 13.2 s. That node had been paused for 1.6 s as the cut turned.
 
@@ -31,3 +31,20 @@ Until something that we have sent in reply is echoed, it counts only for the fir
 
 An *answer* that is in flight just as the cut turns still counts in full. That needs both ways to work within one round trip. Demanding a second one would double the heartbeats at a hub just after an outage.
 The trial `spokes` was not run again.
+
+## What remains
+
+A review ran the setting of `CutThatTurns` with longer round trips, at 0, 5 and 20% loss. In the control, both ways are cut for a round trip as the cut turns, so that no question and its answer can both pass.
+
+| round trip | seeds with a late error | latest error after the cut began | in the control |
+|---|---|---|---|
+| 50 µs | 0 of 30 | 9.6 s | 0 of 30 |
+| 1 ms | 3 of 30 | 14.0 s | 0 of 30 |
+| 20 ms | 13 of 30 | 14.7 s | 0 of 30 |
+| 80 ms | 16 of 30 | 15.9 s | 0 of 30 |
+
+Each late error came within 8.6 s of the turn. In the four runs that were traced, the last sessions to fail had mostly had an answer of their own across the turn, and all had been judged to be in an overload.
+Such an answer should count as a lone one. By the code, it does not because the time without a turn is left out of the silence before it, and because `discount` can forget a lone answer. A cut that turns again and again was reported after up to 22 s, at a round trip of 200 ms.
+
+Treating the answers to *heartbeats* as `proved_unasked` treats questions gained nothing: 10 of 40 seeds were late, with it and without. The rules for a session's own answers also keep overloaded hubs from giving up live peers, and were left alone.
+Cuts that turn within 4.9 s in all failed nothing, in 254 seeds.
