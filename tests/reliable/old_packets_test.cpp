@@ -260,7 +260,8 @@ TEST_P(OldPackets, NoSessionIsOpenedToAReplacedIncarnation) {
 /// Two sides that make first contact on a wire which holds many packets for up to twice the timeout.
 class SlowContact {
  public:
-  SlowContact(std::uint64_t seed, bool encrypt) : random_(seed), a_(1, "a", "key", encrypt), b_(2, "b", "key", encrypt) {
+  SlowContact(std::uint64_t seed, bool encrypt)
+      : random_(seed), a_(1, "a", "key", encrypt), b_(2, "b", "key", encrypt) {
     a_.checks_bytes = b_.checks_bytes = false;  // Sessions may end on one side only.
     wire_.now += random_.between({}, kTimeout);
     a_.named_by = b_.named_by = wire_.now;
