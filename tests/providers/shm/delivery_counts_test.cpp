@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/clock.hpp"
 #include "base/random.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/station.hpp"
@@ -76,6 +77,22 @@ TEST_F(DeliveryCounts, TheReaderStopsAtTheLastMessageThatIsExpected) {
   EXPECT_EQ(b->log(a.address()).received, 9U);
   b->step();
   EXPECT_EQ(b->log(a.address()).received, 17U);
+}
+
+// The clock stands still, so that no probe or proof of life takes the reader off its short path.
+TEST_F(DeliveryCounts, TheMessageOfTheNextExchangeWaitsForOnePollAndForbidsSleep) {
+  const Time time = now();
+  ASSERT_TRUE(a.push(address_of_b, 1, 8) && b->push(a.address(), 1, 8));
+  a.transport().receive(time);
+  b->transport().receive(time);
+  ASSERT_TRUE(b->push(a.address(), 2, 8));
+  a.transport().receive(time);
+  EXPECT_THAT(confirmed(), ElementsAre(1));
+  EXPECT_EQ(a.log(address_of_b).pushes_received, 1U);
+  EXPECT_FALSE(a.transport().prepare_to_sleep());
+  a.transport().receive(time);
+  EXPECT_THAT(confirmed(), ElementsAre(1));
+  EXPECT_EQ(a.log(address_of_b).pushes_received, 2U);
 }
 
 // The sides run for long stretches alone, so that windows fill and counts in frames grow stale.
