@@ -83,3 +83,25 @@ and retired while the sender is idle, so it is off the critical path. In a strea
 - **The first rule for trusting a reply** counted only replies that brought news. After one late reply the sender polled the count, so that no reply ever did again.
 
 Two jobs of one binary differ by up to 15% for as long as they live, probably by where their pages lie. So small gains need several jobs for each contender.
+
+## A review by a model that did not write it
+
+It read the changes as of e675577b line by line, and found no fault. Memory order on arm64, and the wrapping of the count, were only reasoned about.
+
+- **`sennit chaos`:** 17 trials on fresh seeds, with 362 faults and 4.6 million operations, broke no promise. They were `crowd`, `closers`, `partings`, `exits`, `extras`, `sleepers`, `identities`, `tight`, `flood`,
+  `spokes`, `python`, `plugin`, `mpi`, and the sealed `bundles`, `carriers`, `zombies` and `bindings`.
+- **A program of three processes,** which was not kept, looked into the receiver's buffer at each success of a send or a flush. It mixed named and wildcard receives, cancels, truncation, fences, bursts of 600,
+  budgets of 8 early messages, and up to three threads on one queue. All 11 million looks were right, through 108 kills and 3,300 stops. It caught a planted loss of marks at once.
+- **Wake-ups:** none of 145,000 steps that waited without a timeout took over 150 ms. With the count's wake-up taken out, some took over 500.
+- **192 ranks** exchanged messages of all with all, named and from any source, and exited without a flush. Every value was right.
+
+Temporary counters showed how often each check takes the shortcuts:
+
+| | sends | pushed | confirmed by the count | exceptions | plain matches | counts kept for later |
+|---|---|---|---|---|---|---|
+| a load of 2 hosts x 4 workers | about 1,500,000 | 67,033 | 58,448 | 8,575 | **0** | 0 |
+| the trial `crowd` | 99,697 | 54,201 | 44,542 | 9,585 | 1,147 | 2 |
+| the program of three, for 25 s | 3,589,596 | 1,615,355 | 890,687 | 723,444 | 359,306 | 3,249 |
+| 192 ranks | 892,072 | 802,279 | 622,589 | 179,690 | 433,424 | 84,918 |
+
+So `sennit chaos` checks the count well, but its loads never reach `Receives::succeed_plain`, and it hardly meets a count that is kept.
