@@ -163,3 +163,58 @@ Single requests took about as long as in the first table, but for the slow gathe
 - **One gather took 10 s,** where the new build's other three took 2.6 to 3.8. Half of the machines finished only after 9.9 s. The root's machine was 15% idle towards the end, and its sockets dropped 97,642 datagrams in that run,
   against 12,041 in the other. The old build dropped 87,785 and had no such step, so that alone does not explain it. The cause was not traced.
 - **A launcher again exited 10 s after the rest,** in one run of the three. That is what made the next run start late. It is not traced either.
+
+## The third table
+
+This is the plain night of [8,000 ranks on 500 machines of one core](thousand-machines.md), which was the most that could be borrowed. It is one run of 20 steps, of `e675577b`, with default settings.
+The machines are of the same kind as before, but each has half the cores and a quarter of the ranks, and its tunnels open on demand. So the tables do not show a gain or a loss of the code.
+
+**The 20 steps took 42.7 s, where the limit is 4.3 s. That is 10 times the limit,** 8 times in an ordinary step, and 18 times in one with the gather.
+
+| phase, s | the last rank began | half of the machines | 90% | the last | the tail | the limit |
+|---|---|---|---|---|---|---|
+| start and join | 0.97 | 1.68 | 1.80 | 2.27 | 0.48 | under 0.1 |
+| set-up | 0.87 | 1.22 | 1.41 | 2.45 | 1.04 | about 0.1 |
+| the first step | 1.50 | 1.95 | 2.09 | 2.32 | 0.23 | 0.19 |
+| **an ordinary step** (17 of the 20) | **0.76** | **1.17** | **1.35** | **1.52** | **0.16** | **0.19** |
+| a step with the gather (2 of the 20) | 0.86 | 6.74 | 7.08 | 7.14 | 0.07 | 0.40 |
+| the end: adding up the report | 0.06 | 0.13 | 0.14 | 0.24 | 0.10 | 0.01 |
+| everything, from the start to the launchers' exits | | 55.0 | 56.6 | 71.5 | 14.9 | 4.5 |
+
+| a single request, ms | median | slowest 1% | a rank's last request in |
+|---|---|---|---|
+| halo send | 251 | 710 | 2% of steps |
+| note send | 548 | 1,302 | 63%, and a note's receive in 6% |
+| ticket | 230 | 710 | none |
+| tile read | 194 | 597 | none |
+| image write | 106 | 460 | 19% |
+| share of the gather | 4,776 | 7,366 | 10% |
+| 64 bytes of the all-reduce | 7 | 460 | |
+
+| % of the cores' time, up to the 90% | first step | ordinary step | gather step |
+|---|---|---|---|
+| computing, with making and checking the data | 0.6 | 0.9 | 0.2 |
+| the library: posting, sending and receiving for the rank's own traffic | 14.6 | 13.5 | 6.0 |
+| the library: once the rank needs only the all-reduce | 3.6 | 5.8 | 2.0 |
+| the library's own threads | 5.3 | 3.6 | 1.6 |
+| other programs: mostly the tunnel, and a little of the scripts that measured | 36.0 | 31.4 | 14.9 |
+| waiting for the disk | 0 | 0 | 0 |
+| taken by the hypervisor | 15.6 | 15.0 | 8.2 |
+| idle | 24.2 | 29.8 | 67.1 |
+
+In an ordinary step a rank ran for 1% of the time, and waited for a core for 42%. It slept for 19% until its own traffic ended, and for 38% until the all-reduce did. In the tail the cores were three quarters idle.
+A rank and step cost 25 ms of processor time, 699 packets and 19 newly opened sessions.
+
+**Who was last.** In 17 steps the last machine was **short of cores**, and the hypervisor typically took 27% of its core meanwhile. In two it **waited** for others. In one gather it was the root's, with 7.8 times the **work**. There was no **fault**.
+In both gathers the root's machine was never idle. [Its launcher was also the last to exit](thousand-machines.md#what-is-still-wrong), by 12 s.
+
+**The limit** is counted as before. Plain UDP, in groups of 20 machines, carried 78 MB/s each way for the mean machine, under 68 for a tenth, and 34 for the slowest. An ordinary step has 13.3 MB to and from other machines, which take 0.17 s.
+The night's own work adds 0.012 s, and the cipher, the copies and the all-reduce as much. Half of the cost of the gather's 32 MB is 0.21 s. At the slowest machine's rate an ordinary step needs 0.41 s, and takes 3.7 times that.
+The night keeps tunnels to all 499 other machines, which may cost more for each packet than those 19 did.
+
+**What stands in the way.**
+
+1. **The gather is a quarter of the night, and is bound by the root's core.** It adds 5.6 s to its step, or 0.7 ms for each sender, while the other machines are two thirds idle. That machine took in only 5,000 to 10,000 packets a second, against 53,000 in plain bursts.
+   A share of 4 KB is three packets, and only single packets travel in fan-in bundles. Bundling a few packets for each sender is the lever.
+2. **An ordinary step is bound by the slowest cores, and by packets more than bytes.** The library has 23% of the mean core and the tunnel more, and both pay for each send and wake-up. Each dependent request waits 0.2 s for cores.
+   The last rank begins 0.76 s late, and the others then wait for its notes, which is why 30% is idle.
