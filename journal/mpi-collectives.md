@@ -64,7 +64,31 @@ The first series lost its runs at 3 x 8, since the daemons of Open MPI 5 on `net
 ## Checks
 
 mpi4py 4.1's 64 files of tests ran on Open MPI 5.0.11. With 3 ranks on one host all passed but `test_ulfm`, whose three known cases failed. At 2 x 2 on two busy cores, that and `test_spawn` failed as they did before, and three files met a limit of 60 s.
-Of those, `test_rma` passed with more time, `test_io` stood still at the same case without this change, and `test_rma_nb` was not run again. Four ranks that were stopped at random, for up to 20 ms at a time, got 345,000 sums right, on one host and at 2 x 2 with loss.
+None of those was a hang of ours. `test_rma` and `test_rma_nb` passed with more time, the second in 84 s where TCP took 67. `test_io` had been given a folder that the two hosts did not share,
+and in that it stands still over TCP too. In a shared one it passed. Four ranks that were stopped at random, for up to 20 ms at a time, got 345,000 sums right, on one host and at 2 x 2 with loss.
+
+## Review
+
+A model that had not written the change drew calls at random and checked every result, under Open MPI 4 and 5. It used 46 datatypes with all their predefined operations, sizes around the limit, operations of its own, and ranks that came about 10 ms late.
+Up to 22 communicators were made and freed in every way, also by three threads, while large sends, non-blocking collectives and one-sided calls were pending. The jobs had up to 34 ranks on one host, or 14 on 10 uneven ones with loss.
+No answer was wrong, no barrier ended early, and a sum's bits were equal among ranks, runs and the two versions. That held with ranks stopped at random, without System V segments to spare, and with ranks that could not see each other's.
+A killed or stopped rank ended the job, or under ULFM let it shrink. Sessions and spawned ranks worked, and no file or segment was left.
+
+Crashes with `coll/sync` and with monitoring, and the failure of a second session across hosts, happened without Sennit too. One job of 18 threads on four crowded cores met its limit of 60 s under Open MPI 4.
+It left no trace. Run again it ended in 21 and 22 s, and in 60 s with Open MPI's own algorithms, so it was most likely slow and not stuck.
+
+**Opening the slots cost as much as thousands of calls.** Open MPI replaces `shmdt` by a function that parses `/proc/self/maps`, and finding a segment detaches from several.
+So a communicator that lived for 33 all-reduces took two to seven times as long as before. Segments are now detached by the system call itself, and the search asks for the user's id once and not twice for each segment.
+The two changes were measured only together. These are medians of 100 in µs, in three turns of two ranks on a busy machine without LTO.
+
+| | before | after |
+|---|---|---|
+| Open MPI 4, the 32nd all-reduce | 2,156, 5,241, 3,726 | 140, 260, 282 |
+| `MPI_Comm_free` | 615, 1,225, 883 | 17, 17, 12 |
+| Open MPI 5, the 32nd all-reduce | 2,289, 1,931, 2,183 | 171, 221, 376 |
+| `MPI_Comm_free` | 594, 544, 579 | 15, 20, 36 |
+
+`munmap` would detach too, but in a forked child it could take other memory at that address. The search still visits every segment of the machine, so among two ranks the slots pay only after some hundreds of calls.
 
 ## What was left alone
 

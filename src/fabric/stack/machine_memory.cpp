@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -37,20 +38,23 @@ std::size_t size_for(std::uint64_t name, std::size_t words) {
 std::vector<int> ids_of_size(std::size_t size) {
   shm_info totals{};
   const int highest = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&totals));
+  const uid_t user = geteuid();
   std::vector<int> ids;
   for (int index = 0; index <= highest; ++index) {
     shmid_ds status{};
     const int id = shmctl(index, SHM_STAT, &status);
     const ipc_perm& access = status.shm_perm;
-    const bool ours = access.cuid == geteuid() && access.uid == geteuid() && (access.mode & 0777) == kOnlyOwner;
+    const bool ours = access.cuid == user && access.uid == user && (access.mode & 0777) == kOnlyOwner;
     if (id >= 0 && ours && (access.mode & SHM_DEST) != 0 && status.shm_segsz == size) ids.push_back(id);
   }
   std::ranges::sort(ids);
   return ids;
 }
 
+/// Open MPI replaces `shmdt` by a function that parses /proc/self/maps, which takes half a millisecond. It does so to
+/// drop registrations of the memory, and nobody registers this.
 struct Detach {
-  void operator()(std::uint64_t* words) const { shmdt(words); }
+  void operator()(std::uint64_t* words) const { syscall(SYS_shmdt, words); }
 };
 using Segment = std::unique_ptr<std::uint64_t, Detach>;
 
@@ -126,7 +130,7 @@ MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(wo
 }
 
 MachineMemory::~MachineMemory() {
-  if (segment_ != nullptr) shmdt(segment_);
+  if (segment_ != nullptr) Detach{}(segment_);
 }
 
 std::span<std::uint64_t> MachineMemory::words() const {

@@ -117,6 +117,13 @@ static int segments(void) {
   return fclose(maps), count;
 }
 
+static long bytes_read(void) {
+  long bytes = 0;
+  FILE* counts = fopen("/proc/thread-self/io", "r");
+  if (counts) fscanf(counts, "rchar: %ld", &bytes), fclose(counts);
+  return bytes;
+}
+
 // More communicators than get slots, and then others that take over their addresses and their memory.
 static void check_many(int with_slots) {
   enum { GROUPS = 20 };
@@ -128,7 +135,9 @@ static void check_many(int with_slots) {
       MPI_Comm_split(MPI_COMM_WORLD, 0, rank_in(MPI_COMM_WORLD) * (i + turn) % 5, &groups[i]);
     for (int call = 0; call < 36 * GROUPS; ++call) sum(groups[call % GROUPS], 2, call / 3);
     CHECK(segments() == before + (with_slots ? 16 : 0));
+    const long read_before = bytes_read();
     for (int i = 0; i < GROUPS; ++i) MPI_Comm_free(&groups[i]);
+    CHECK(bytes_read() - read_before < 4096);  // Open MPI's hook of shmdt would read /proc/self/maps for each.
     CHECK(segments() == before);
   }
 }
