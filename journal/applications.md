@@ -43,7 +43,7 @@ The sender treated the last 128 bytes of a grant as spent, since they might not 
 **A backlog that ends within the grant may now leave whole.** Its heads may then pass the grant by 128 bytes, as urgent records already could. Asking would have cost a round trip. Afterwards, 25 runs on a Zen 5 took 69 to 106 µs.
 
 This and other changes of timing made the seeds of four open bugs into other runs, which fixes none of them. The starved gather shows again with seed 23, one of 61 that were tried.
-`heavy_loss_gives_up_live_peers`, `long_cut_fails_peer_early` and `rare_seeds_give_up_live_peers` have no new seeds yet, so `.ci/run open` fails for them.
+The others are [now staged](replaced-tests.md#expected-failures-that-drifted).
 
 ## Where the rest goes
 

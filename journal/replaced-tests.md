@@ -528,3 +528,45 @@ The last resort of every scenario is 1,200 s, so a hang without a guard still fa
 
 Another model read this, and found it as strict about hangs, failures and bits, but looser about slowness that adds up. It also found the restarted senders of `everything_at_once.py` as strict, and two gaps in `words_test.cpp`, which are closed:
 `may_lack_disks` alone must not start a lost name afresh, and a refusal must give its text.
+
+## The changes between 8a8a0ac8 and e675577b
+
+A model that wrote none of them judged these. No test was deleted.
+
+| test | verdict |
+|---|---|
+| `silent_flush`, `silent_target`, `third_rank`, `whole_window_needed` | As strict. The wait for the mark comes before the old sleep and the alarm, and no limit has changed. |
+| `dead_target`, `lost_ssend_answer`, `steps_and_result` | As strict. Each now forces the order that its sleep only made likely. |
+| `early_completion` | Stricter. Any success before the receive is early, where one in the last second passed. |
+| `cancelled_job_stays_cancelled` | Stricter, by one more verdict. |
+| The two tests of `sennit mpirun` on another transport | As strict. Only that transport's options changed. |
+| `head_node_under_other_mpis` | Stricter. It now names MPICH's libfabric module, as the manual does, so it cannot pass over UCX. |
+| `until_notice.py` | **Weaker, and mended.** It excused `PeerFailed` in any later restore of every scenario. Now it does so only in a step of `chained_leavers` in which a spare gets notice. |
+| The mutant `premature_release` | As strict. No device holds an application's buffer any more, so it now reuses staging memory too early, and the same checker must find that. |
+| The fences for deregistered memory, in the simulator and the fuzzers | Rightly deleted with sends without a copy. Regions still close at any time, and the fuzzers still free their memory. |
+| `ShortPath.ReplyCarriesTheDeliveryAck` | As strict, for a message that came early. An expected one now needs no record, which a new test checks. |
+| `Unauthenticated`, the scribbler, `Turns`, `Adoption`, `PutBack` | As strict. Only names and arguments changed. |
+| The fuzzers of matching and of the rings | Stricter. They also take the plain calls, and spoil the new counts. |
+
+## Expected failures that drifted
+
+Seven expected failures pinned seeds, and four had stopped showing their bugs. None of those bugs is gone: each shows when it is staged. Each staged case but the gather has a control among the ordinary tests.
+Nobody else has checked these replacements yet.
+
+| scenario | staged as | runs that fail | how it differs from its seed |
+|---|---|---|---|
+| `heavy_loss_gives_up_live_peers` | `PausedPeer` | 56 of 1,000 | It has 20 dead relays. |
+| `long_cut_fails_peer_early` | `PausedNeighbours` | 33 of 10,000 | It measures the age of the word on the peer, and makes no cut. |
+| `rare_seeds_give_up_live_peers` | `BrokenFlows` | 23 of 640 | It adds a cut of 4.9 s, without which none fails. |
+| `rare_seeds_give_up_live_peers` | `TwoOutages` | 107 of 1,000 | The outages are 0.1 s apart, not 2 s. At 0.25 s, 6 fail, and from 0.5 s on none. |
+| `untraced_seed_breaks_promise` | `PausedWaiter` | 112 of 1,000 | Its only traffic is one receive. |
+| `lossy_send_without_reordering_crawls` | `LossySend` | its one run, which needs nearly twice the limit | It sends 16 MiB in packets of the usual size. |
+| `starved_gather_fails_on_some_seeds` | 249 senders at 48 ms a packet, after the old seed | 4 of 4 | The cause is not traced, so it may be another. |
+
+Keeping a seed's plan and drawing only its chance events afresh did not help: for three seeds, none of 200 runs each failed. A slower root alone did not either, at 7 to 12 ms.
+
+`tcp_short_cut_fails_distant_transfer` showed nothing in four runs at a round trip of 400 or 600 ms, even with longer cuts or more data. At 0.8 to 1.2 s, a cut of 4 s showed it in only 5 of 10 trials, and one of 4.7 s, which it now has, in 8 of 9.
+With a `sleep` between two commands, that cut lasted up to 6.6 s on busy cores, and the control over `udp` failed once in 20 runs. That run's cut was not timed. The kernel now ends the cut, and the control passed 8 of 8.
+That scenario and `dead_peers_starve_on_busy_core` repeat their trial until the bug shows, up to three and four times. The latter showed it in 5 of 7 trials.
+
+The other 88 expected failures each showed their bugs in one run on three busy cores.

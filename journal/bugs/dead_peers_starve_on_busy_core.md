@@ -13,4 +13,4 @@ The peers that were traced had each been asked about ten times in their last sec
 
 With the machine link it passed beside three busy loops, and twice beside eight. It was not tried again at a load of over 100, so it stays open.
 
-**Test.** The scenario `dead_peers_starve_on_busy_core`, an expected failure. It stages the suspected cause, by giving the workers' threads the idle policy. A peer that gets no core for the timeout [cannot be told from a blocked one](../port-leases.md#what-the-clock-excuses).
+**Test.** The scenario `dead_peers_starve_on_busy_core`, an expected failure. It stages the suspected cause, by giving the workers' threads the idle policy, in up to four trials. A peer that gets no core for the timeout [cannot be told from a blocked one](../port-leases.md#what-the-clock-excuses).

@@ -22,7 +22,7 @@ In 2000777036871 a flow broke just before pauses in turn, one on each side. A fi
 In 2000888003007 both sides were on detours whose relays had died. The peer's trials kept arriving by the one relay that ran, and the search took no notice and went on guessing. Every other guess now goes to such a relay, which adds no packet.
 In `PausedPeer.IsSoughtByTheRelayThatItsOwnTrialsCameBy` that takes the failures from 148 in 1,000 to 56. A sweep is too coarse to show it.
 
-**Test.** The scenario `heavy_loss_gives_up_live_peers`, an expected failure.
+**Test.** The scenario `heavy_loss_gives_up_live_peers`, an expected failure. It demands that none of those 1,000 staged runs fails. The seeds on this page have become other runs, and 7000507012875 failed at e675577b.
 
 **Cost.** More trials towards a late peer: the senders of a gather of 8,000 at 200 µs a packet send 131,000 packets, where they sent 93,000, with the change to narrow paths included. In a small job, a ping with each guess at a relay until eight are answered.
 A peer that responded to a trial and was then lost is reported up to 1.25 s later, still within 10 s.
@@ -31,6 +31,6 @@ A peer that responded to a trial and was then lost is reported up to 1.25 s late
 Pinging also while the machine is overloaded failed 17 of 300 overloaded all-to-alls, against 12.
 Racing the relay by which the peer's trial came, in place of guessing at it, left only 33 failures in that test. But races are not paced by the queue, and [slow links](slow_link_gives_up_live_peers.md) failed again.
 
-A later sweep of 60,000 had two more needless failures at 30% loss, with dead relays: 2000991015696 and 2000991018435. They have not been traced, and are among the test's seeds.
+A later sweep of 60,000 had two more needless failures at 30% loss, with dead relays: 2000991015696 and 2000991018435. They have not been traced.
 
-With the machine link and the pacer, none of the earlier seeds fails, but 2 of the 16,000 from 2000563000001 do. They are among the test's seeds too.
+With the machine link and the pacer, none of the earlier seeds fails, but 2 of the 16,000 from 2000563000001 do.

@@ -8,4 +8,4 @@
 
 **What was done.** That watch was taken out. The tester's check then failed none of 24 processes, in one run. The same went for its check of a round trip of 1.5 s without a fault, which had failed 14 of 38. The wait behind the data remains.
 
-**Test.** The scenario of this name is an expected failure, and often passes.
+**Test.** The scenario of this name is an expected failure. At a round trip of 400 ms it often passed, so it now has up to three trials at 0.8 to 1 s, with a cut of 4.7 s.

@@ -266,6 +266,32 @@ TEST_F(Machines, DISABLED_HeavyLossMakesNoPortSeemBlockedForLong) {
   EXPECT_LT(longest_block(1h) / 1ms, kHarmlessAge / 1ms);
 }
 
+/// Two machines of a job of 2,000, on which the neighbours of a waiter and of its peer are paused in turn.
+class PausedNeighbours : public Machines {
+ protected:
+  /// In how many of the pauses the word on that peer grows too old to outlast a harmless outage.
+  int pauses_with_old_word(double loss, std::uint32_t pauses) {
+    phantom_machines = 2000;
+    add_machine(0, 4), add_machine(1, 4);
+    watch_all(0, 1), watch_all(1, 0);
+    Random random(1);
+    passes = [&](auto&, auto&) { return !random.chance(loss); };
+    int found = 0;
+    for (std::uint32_t pause = 0; pause < pauses; ++pause) {
+      if (pause % 2 == 0) run_for(5s);
+      Rank& neighbour = rank_at(1 - pause % 2, 1 + random.below(3));
+      neighbour.stopped = true;
+      found += oldest(random.between(8s, 10s), rank_at(0, 0), rank_at(1, 0)) >= kHarmlessAge;
+      neighbour.stopped = false;
+    }
+    return found;
+  }
+};
+
+TEST_F(PausedNeighbours, AddNothingToAnOutage) { EXPECT_EQ(pauses_with_old_word(0, 100), 0); }
+
+TEST_F(PausedNeighbours, DISABLED_NorAtFivePercentLoss) { EXPECT_EQ(pauses_with_old_word(0.05, 10'000), 0); }
+
 TEST_F(Machines, WithoutPartnersAStoppedContactBlocksNoPort) {
   phantom_machines = 700;
   add_machine(0, 4), add_machine(1, 4);

@@ -58,53 +58,66 @@ TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
   EXPECT_LE(packets_while_paused({}), packets_while_paused({.flows = 1, .detours = false}));
 }
 
-// The pause begins while the search hurries, and leaves it little more than a second in all. Only one side
-// searches. Chance alone then fails about one run in 2,000, and a search that guesses blindly one in ten.
-TEST(PausedPeer, IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss) {
+/// Machines 0 and 1 are cut apart at 30% loss, and only one relay runs. A pause begins while the search hurries, and
+/// leaves it little more than a second in all. Returns how many of 1,000 runs fail.
+int failures_behind_lossy_cut(std::size_t dead_relays, bool both_search) {
   int failed = 0;
   for (int run = 0; run < 1000; ++run) {
     Mesh mesh(3);
-    mesh.absent = 5;
-    ASSERT_TRUE(mesh.transfer(100, 1s));
+    mesh.absent = dead_relays;
+    EXPECT_TRUE(mesh.transfer(100, 1s));
     mesh.run(1s);
     Random random(run);
     mesh.passes = [&](Datagram& packet) {
       return !packet.between(0, 1) && !(packet.to == 1 && mesh[1].paused) && !random.chance(0.3);
     };
     mesh[0].send_to(1, 100);
+    if (both_search) mesh[1].send_to(0, 100);
     mesh.run(2s + run % 200 * 7ms);
     mesh[1].paused = true;
     mesh.run(4990ms);
     mesh[1].paused = false;
     mesh.run(5s);
-    failed += !mesh[0].client.endings.empty();
+    failed += !mesh[0].client.endings.empty() || (both_search && !mesh[1].client.endings.empty());
   }
-  EXPECT_LE(failed, 5);
+  return failed;
 }
 
-// As above, but both sides search, and there are too many relays to ping. Chance then fails about one run in 18,
-// and searches that learn nothing from each other one in seven.
-TEST(PausedPeer, IsSoughtByTheRelayThatItsOwnTrialsCameBy) {
+// Chance alone fails about one run in 2,000, and a search that guesses blindly one in ten.
+TEST(PausedPeer, IsAlmostAlwaysFoundBehindACutByTheOneRelayThatRunsAtThirtyPercentLoss) {
+  EXPECT_LE(failures_behind_lossy_cut(5, false), 5);
+}
+
+// There are too many relays to ping. Chance then fails about one run in 18, and searches that learn nothing from each
+// other one in seven.
+TEST(PausedPeer, IsSoughtByTheRelayThatItsOwnTrialsCameBy) { EXPECT_LE(failures_behind_lossy_cut(20, true), 90); }
+
+TEST(PausedPeer, DISABLED_IsAlwaysFoundBehindACutAtThirtyPercentLoss) {
+  EXPECT_EQ(failures_behind_lossy_cut(20, true), 0);
+}
+
+/// Only one flow works each way, and a cut of 4.9 s interrupts the search. Returns how many of 640 runs fail.
+int failures_among_broken_flows(std::size_t dead_relays) {
   int failed = 0;
-  for (int run = 0; run < 1000; ++run) {
-    Mesh mesh(3);
-    mesh.absent = 20;
-    ASSERT_TRUE(mesh.transfer(100, 1s));
+  for (int run = 0; run < 640; ++run) {
+    Mesh mesh(2);
+    mesh.absent = dead_relays;
+    EXPECT_TRUE(mesh.transfer(100, 1s));
     mesh.run(1s);
-    Random random(run);
+    const Time cut = mesh.now + run / 64 * 300ms;
     mesh.passes = [&](Datagram& packet) {
-      return !packet.between(0, 1) && !(packet.to == 1 && mesh[1].paused) && !random.chance(0.3);
+      return packet.flow == (packet.from == 0 ? run : run / 8) % 8 && (mesh.now < cut || mesh.now >= cut + 4900ms);
     };
-    mesh[0].send_to(1, 100), mesh[1].send_to(0, 100);
-    mesh.run(2s + run % 200 * 7ms);
-    mesh[1].paused = true;
-    mesh.run(4990ms);
-    mesh[1].paused = false;
-    mesh.run(5s);
+    mesh[0].send_to(1, 100);
+    mesh.run(20s);
     failed += !mesh[0].client.endings.empty() || !mesh[1].client.endings.empty();
   }
-  EXPECT_LE(failed, 90);
+  return failed;
 }
+
+TEST(BrokenFlows, AndAShortCutFailNothing) { EXPECT_EQ(failures_among_broken_flows(0), 0); }
+
+TEST(BrokenFlows, DISABLED_NorAmongDeadRelays) { EXPECT_EQ(failures_among_broken_flows(7), 0); }
 
 // A search hurries after 2.1 s, and a move then takes about 3 s.
 TEST(CutBehindALongQueue, IsRoutedAroundWhileTheProcessesOfADeadMachineAreSought) {

@@ -6,17 +6,22 @@ static const sennit::test::Scenarios kTable{
     {.name = "dead_peers_starve_live_ones", .script = "ulimit -n 8192; master_of_dead"},
 
     // The trial of dead_peers_starve_live_ones, on one core, where three busy loops soon starve its workers.
+    // Some trials get by.
     {.name = "dead_peers_starve_on_busy_core",
      .cores = 4,
      .open = "A process with thousands of dead peers gives live ones up if it must wait for its core",
      .script = R"sh(
       ulimit -n 8192
       core=$(taskset -cp $$ | grep -oE '[0-9]+$')
-      for _ in 1 2 3; do taskset -c $core timeout 25s sh -c 'while :; do :; done' & done
-      taskset -c $core master_of_dead >$log &
       set_policy() { for thread in $(ls /proc/$!/task | grep -vx $!); do chrt --$1 -p 0 $thread; done; }
-      sleep 4; set_policy idle
-      wait $! || { control has 1 ^beside; false; }
+      trial() {
+        for _ in 1 2 3; do taskset -c $core timeout 25s sh -c 'while :; do :; done' & done
+        taskset -c $core unshare --net sh -c 'ip link set lo up; exec master_of_dead' >$log &
+        sleep 4; set_policy idle
+        sleep 21; set_policy other 2>/dev/null  # Other tests would starve it for minutes.
+        wait $! || { control has 1 ^beside; false; }
+      }
+      each trial 1 2 3 4
     )sh"},
 
     // What is posted 3 s after a partition has healed must succeed.

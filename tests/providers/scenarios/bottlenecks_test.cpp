@@ -79,15 +79,21 @@ static const sennit::test::Scenarios kTable{
     {.name = "tcp_short_cut_fails_distant_transfer",
      .open = "Probes wait behind the data in a fresh connection's slow start",
      .script = kPairs + R"sh(
+      cut_briefly() {  # The kernel ends it, since a command can be seconds late.
+        control ip netns exec $NETLAB-switch nft 'add set bridge lab dark { type ifname; flags timeout; }
+          add rule bridge lab cut iifname @dark drop; add element bridge lab dark { p0 timeout 4700ms, p1 timeout 4700ms }'
+        sleep 5
+      }
       trial() {
-        two_hosts $1$2; control netlab delay 200000
-        SENNIT_PROVIDERS=$1 pairs 12 2000000
-        control await 35 24 ^met; sleep 2
-        [[ $2 == calm ]] || { control netlab cut 1; sleep 4; control netlab heal; }
+        two_hosts $1$2$3; control netlab delay ${3:-400}000
+        : >"$log"
+        SENNIT_PROVIDERS=$1 pairs 6 2000000
+        control await 40 12 ^met; sleep 2
+        [[ $2 == calm ]] || cut_briefly
         nothing_fails_for 12
         netlab down
       }
       control together trial "udp cut" "tcp calm"
-      trial tcp cut
+      each "trial tcp cut" 400 450 500
     )sh"},
 };

@@ -69,6 +69,64 @@ TEST(UnreadMessage, FailsInTimeWithTimesOfArrival) { EXPECT_TRUE(unread_message_
 
 TEST(UnreadMessage, DISABLED_FailsInTimeWithoutTimesOfArrival) { EXPECT_TRUE(unread_message_fails_in_time(false)); }
 
+/// A process that waits for another is paused for 4.9 s, and 100 ms later the two are cut apart for as long.
+/// Returns how many of so many runs fail.
+int failures_of_two_outages(double loss, std::uint64_t runs) {
+  int failed = 0;
+  for (std::uint64_t seed = 1; seed <= runs; ++seed) {
+    Cluster cluster({.seed = seed}, 2);
+    NetworkFaults& faults = cluster.world_of(0).network.network_faults();
+    faults.set_climate({.loss = loss});
+    cluster[0].start(cluster.now(), [&] { return cluster[0].receive(1, 1, {}); });
+    cluster.run_for(2s + seed * 7ms);
+    cluster[0].process().pause_until(cluster.now() + 4900ms);
+    cluster.run_for(5s);
+    for (const Node from : {0U, 1U}) faults.add_cut({from, 1 - from, cluster.now(), cluster.now() + 4900ms});
+    cluster.run_for(10s);
+    failed += cluster.failures() != 0;
+  }
+  return failed;
+}
+
+TEST(TwoOutages, FailNothingATenthOfASecondApart) { EXPECT_EQ(failures_of_two_outages(0, 100), 0); }
+
+TEST(TwoOutages, DISABLED_NorAtThirtyPercentLoss) { EXPECT_EQ(failures_of_two_outages(0.3, 1000), 0); }
+
+/// In a job of 700 machines, a waiter is paused for 4.6 s, and soon its peer is too. Returns how many of so many runs
+/// fail before the 8 s are over for which pauses in turn must be harmless.
+int early_failures_after_own_pause(double loss, std::uint64_t runs) {
+  int failed = 0;
+  for (std::uint64_t seed = 1; seed <= runs; ++seed) {
+    Cluster cluster({.topology = {.round_trip = 20ms}, .loss = loss, .phantom_peers = 700, .seed = seed}, 2);
+    cluster[0].start(cluster.now(), [&] { return cluster[0].receive(1, 1, {}); });
+    cluster.run_for(2s + seed * 3ms);
+    cluster[0].process().pause_until(cluster.now() + 4600ms);
+    cluster.run_for(400ms);
+    cluster[1].process().pause_until(cluster.now() + 1h);
+    cluster.run_for(7500ms);
+    failed += cluster.failures() != 0;
+  }
+  return failed;
+}
+
+TEST(PausedWaiter, GivesAPausedPeerItsTime) { EXPECT_EQ(early_failures_after_own_pause(0, 100), 0); }
+
+TEST(PausedWaiter, DISABLED_DoesSoAtFortyPercentLoss) { EXPECT_EQ(early_failures_after_own_pause(0.4, 1000), 0); }
+
+/// Whether a send of 16 MiB at 30% loss ends within a minute, if its receiver keeps so much out of order.
+bool lossy_send_ends(std::size_t reorder_bytes) {
+  std::vector<std::byte> sent(16 << 20), received(sent.size());
+  Cluster cluster({.topology = {.round_trip = 5ms}, .settings = {.reorder_bytes = reorder_bytes}, .loss = 0.3}, 2);
+  cluster[0].start(cluster.now(), [&] { return cluster[0].receive(1, 1, received); });
+  cluster[1].start(cluster.now(), [&] { return cluster[1].send(0, 1, sent); });
+  cluster.run_for(1min);
+  return cluster[1].pending() == 0 && cluster.failures() == 0;
+}
+
+TEST(LossySend, EndsWithinAMinute) { EXPECT_TRUE(lossy_send_ends(Settings{}.reorder_bytes)); }
+
+TEST(LossySend, DISABLED_DoesSoWithoutRoomForReordering) { EXPECT_TRUE(lossy_send_ends(0)); }
+
 /// So many processes read 1 MiB each from one. Returns how many round trips that takes, of which the link needs five at
 /// most.
 std::int64_t round_trips_of_reads(Node readers) {

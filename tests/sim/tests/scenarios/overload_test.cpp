@@ -82,46 +82,40 @@ static const sennit::test::Scenarios kTable{
       is "$(figure waiters_failed_in_time $hub --fault ports --fault-ms 60000)" 79
     )sh"},
 
-    // Simulated: a cut that has a detour, 30% loss and a pause. A seed is one run only for one version of the code, so
-    // a sweep of the same family follows the known seeds.
     {.name = "heavy_loss_gives_up_live_peers",
-     .cores = 4,
      .open = "A live peer is given up where a cut that has a detour meets 30% loss and a pause",
-     .script = R"sh(
-      trial() { logged sennit sim faults --mode drawn --violations 100 --seed "$@"; control has + "simulated runs"; has 0 VIOLATION; }
-      each trial 2000641002479 2000642001835 2000642011501 2000000002797 2000777006253 2000777036871 2000991015696 \
-        2000991018435 2000563004110 2000563011008 "2000641000001 --runs 4000 --jobs $(nproc)"
-    )sh"},
+     .script = "unit_test test_paths 'PausedPeer.DISABLED_*'"},
 
     // Simulated: a receive from any peer matches, when its owner wakes from a pause of 4.8 s, the start of a dead
     // sender's message. A change of timing may make this seed another run.
     {.name = "unread_message_delays_error",
      .script = "each 'logged sennit sim faults --mode drawn --seed' 7105556 82167780"},
 
-    // journal/late-errors.md describes most of the next four. A change of timing may make a seed another run.
+    // journal/late-errors.md describes most of the next four.
     {.name = "long_cut_fails_peer_early",
-     .open = "At 5% loss, a peer is given up 4.2 s into a cut",
-     .script = "logged sennit sim faults --mode drawn --seed 1343071379"},
+     .open = "At 5% loss, the word on a live peer grows so old that a cut of under 5 s would fail its sessions",
+     .script = "unit_test test_link 'PausedNeighbours.DISABLED_*'"},
     {.name = "lossy_send_without_reordering_crawls",
-     .open = "A send takes over 60 s at 30% loss, if packets have 512 bytes and the receiver keeps none out of order",
-     .script = "logged sennit sim faults --mode drawn --seed 840308070"},
+     .open = "A send takes over 60 s at 30% loss, if the receiver keeps no packets out of order",
+     .script = "unit_test test_sim 'LossySend.DISABLED_*'"},
     {.name = "untraced_seed_breaks_promise",
      .open = "Amid heavy loss, a waiter that was paused gives a paused peer up too early",
-     .script = "logged sennit sim faults --mode drawn --seed 1871000071"},
+     .script = "unit_test test_sim 'PausedWaiter.DISABLED_*'"},
     {.name = "starved_gather_fails_on_some_seeds",
-     .open = "A gather to a root that takes 6 ms to send a packet fails in about one of 45 runs",
+     .open = "A gather to a root that takes 6 ms to send a packet fails in about one of 45 runs, and nearly always at "
+             "48 ms",
      .script = kFigure + R"sh(
-      nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M --send-us 6000 \
-        --network-seed 23
+      each "nothing_fails incast --size 64K --per-host 8 --first-contact --loss 1 --socket 8M --queue 64M" \
+        "--send-us 6000 --network-seed 23" "--send-us 48000 --senders 249 --network-seed "{1..4}
     )sh"},
 
     {.name = "rare_seeds_break_deadlines",
      .cases = {"1731058619", "731058769"},
      .script = "logged sennit sim faults --mode drawn --seed $1"},
     {.name = "rare_seeds_give_up_live_peers",
-     .cases = {"2000731058667", "3000731071849"},
+     .cases = {"test_paths BrokenFlows", "test_sim TwoOutages"},
      .open = "A live peer is given up among broken flows and dead relays, or when heavy loss joins two outages",
-     .script = "logged sennit sim faults --mode drawn --seed $1"},
+     .script = "unit_test $1 $2'.DISABLED_*'"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
      .script = "each 'logged sennit sim checkpoints --mode drawn --seed' 33051774 33069777"},
 
