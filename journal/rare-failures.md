@@ -45,3 +45,7 @@ Reading the scenarios found orders that only a sleep gave, though none was seen 
 - `mpirun_confirms_unreceived_sends` judged by a clock that a late sender started late.
 
 Some margins remain. The faults of Slurm's farm must come within 4.5 s, while it still has work. The detour of `mpi_farm_outlasts_lost_worker` passed with a cut of 17 s, where the test has 13.
+
+A model that did not write that mend tried to lose data by it. The two ranks with late notice stayed for another epoch, in which the job saved and flushed. When they then left with their disks, the last machine restored that version.
+When the job was killed instead, each pair of its three disks restored it. Each single disk was refused, also beside the first leaver's emptied one, and no job got an older version.
+`follow_notice` could already hand a disk on and then stay, and `hand_over_tokens` allows for a job that calls its roll meanwhile.

@@ -25,3 +25,15 @@ its own timeout is too long for the pause to count. Each failed 2 of 2 runs with
 For the same reason a rank that has computed for the peer timeout, while all others were killed, exits although it might go on. That errs on the safe side, and is a known issue.
 
 **Cost.** Under ULFM, a thread in each rank that wakes every 0.8 s. If a whole job is suspended for over 6.4 s and most of its ranks are killed meanwhile, the rest exit.
+
+**Review.** A model that did not write the fix tried these on three hosts, once each unless a number is given. None went wrong.
+
+| trial | outcome |
+|---|---|
+| The whole job is suspended for 7 or 12 s, and its ranks wake 0.3 or 1.5 s apart. | All finish, and none shrinks. |
+| A rank is paused for 6.8 s, and the two others are killed a second after it wakes. | It finishes alone, as it may. |
+| The lowest rank computes while it is cut off from all but the launcher. The others go on and are killed (2 runs). | It exits as a minority. |
+| The same rank polls and hears nothing, and the others are killed as soon as they have shrunk (3 runs). | It has already exited. |
+
+By reading, two gaps remain for a rank that is cut off and never paused, and so is not in doubt. One that computes is safe only because Open MPI polls the plug-in before it takes the launcher's news.
+One that polls would go on alone if the others gave it up, and all crashed, before its own deadline. With equal timeouts that leaves about a second, and the launcher must still reach it.

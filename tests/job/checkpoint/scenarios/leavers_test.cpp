@@ -186,6 +186,7 @@ static const sennit::test::Scenarios kTable{
         must await 60 $first ^ready; has + "^ready with $step"
         for slot in 0 1 2 3; do control within 60 is_joining $slot; done
         shuffle; going=$(fold -w 1 <<<${drawn:RANDOM % 3 + 1}); echo "step $step: hosts $order, $first members, notice for" $going
+        rm -f spare-leaves; for slot in $going; do ((slot < first)) || touch spare-leaves; done
         status='@(0|75)' notify $going
         # If all members leave, the job may end before a spare has handed its files on.
         if (($(count 'keep this machine'))); then

@@ -3,6 +3,7 @@
 While it waits, it saves and flushes once more if the file `again` appears.
 It makes its checkpoint only once there is no file `loading`. An @ in FOLDER stands for the process's first rank.
 The processes whose first ranks are in LATE_NOTICE get notice between `should_resize` and `resize`.
+A failed restore is an error, unless the file `spare-leaves` exists.
 """
 
 import os
@@ -33,9 +34,8 @@ while True:
         restored = checkpoint.restore()
     except sennit.PeerFailed:
         # A spare that leaves on notice at the moment when the job calls it is a rank that has failed.
-        if job.epoch == 0:
+        if job.epoch == 0 or not os.path.exists("spare-leaves"):
             raise
-        os.write(1, b"a new rank has failed\n")
         if has_left():
             break
         continue
