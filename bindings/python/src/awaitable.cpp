@@ -1,7 +1,5 @@
 #include "awaitable.hpp"
 
-#include "bindings.hpp"
-
 namespace sennit::python {
 namespace {
 
@@ -218,6 +216,21 @@ void finish_wait(Awaitable& awaited, bool has_result) {
   awaited.await_landing();
 }
 
+std::optional<Completion> completion_of(const Awaitable& awaited) {
+  const std::optional<Completion>& result = awaited.result();
+  return result ? std::optional(awaited.owner().with_present_number(*result)) : std::nullopt;
+}
+
+bool wait_seconds(Awaitable& awaited, double timeout) { return awaited.wait(timeout_from_seconds(timeout)); }
+
+void subscribe(Awaitable& awaited, std::shared_ptr<Alarm> alarm, Alarm::Token token) {
+  awaited.owner().requests.subscribe(awaited.topic(), std::move(alarm), token);
+}
+
+void unsubscribe(Awaitable& awaited, Alarm::Token token) {
+  awaited.owner().requests.unsubscribe(awaited.topic(), token);
+}
+
 }  // namespace
 
 bool Awaitable::poll(Duration timeout) {
@@ -274,35 +287,29 @@ void define_requests(py::module_& module) {
       .def("first", &Alarm::first)
       .def("pop", &Alarm::pop);
   py::class_<ResultsInTransit::Transit>(module, "Transit").def("end", &ResultsInTransit::Transit::end);
-  py::class_<Awaitable>(module, "Request")
-      .def_property_readonly("completion",
-                             [](const Awaitable& self) {
-                               const std::optional<Completion>& result = self.result();
-                               return result ? std::optional(self.owner().with_present_number(*result)) : std::nullopt;
-                             })
-      .def("begin_transit", &Awaitable::begin_transit, py::keep_alive<0, 1>())
-      .def("resume", &Awaitable::resume)
-      .def("look", &Awaitable::look_in_loop)
-      .def("is_behind_transit", &Awaitable::is_behind_transit)
-      .def("is_delayed", &Awaitable::is_delayed)
-      .def("ask_holders", &Awaitable::ask_holders)
+  const py::handle request = DirectClass<AwaitableInPython>::define(module, "sennit._core.Request", "An operation.");
+  const auto begin_transit = [](const Awaitable& self, std::uint64_t loop) { return self.begin_transit(loop); };
+  request.attr("begin_transit") = py::cpp_function(begin_transit, py::is_method(request), py::keep_alive<0, 1>());
+  DirectMembers(request)
+      .getter<&completion_of>("completion")
+      .method<&Awaitable::resume>("resume")
+      .method<&Awaitable::look_in_loop>("look")
+      .method<&Awaitable::is_behind_transit>("is_behind_transit")
+      .method<&Awaitable::is_delayed>("is_delayed")
+      .method<&Awaitable::ask_holders>("ask_holders")
       // Python runs a signal's handler after a call, but not after an attribute has been read or set.
-      .def_property_readonly("done", &Awaitable::done)
-      .def_property("wait_has_result", nullptr, &finish_wait)
-      .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
-      .def("cancel", &Awaitable::cancel)
-      .def("close", &Awaitable::close)
-      .def("begin_wait", &Awaitable::begin_wait)
-      .def("end_wait", &Awaitable::end_wait)
-      .def("stop_expecting_wait", &Awaitable::stop_expecting_wait)
-      .def("is_passed_around", &Awaitable::is_passed_around)
-      .def("is_landing", &Awaitable::is_landing)
-      .def("subscribe",
-           [](Awaitable& self, std::shared_ptr<Alarm> alarm, Alarm::Token token) {
-             self.owner().requests.subscribe(self.topic(), std::move(alarm), token);
-           })
-      .def("unsubscribe",
-           [](Awaitable& self, Alarm::Token token) { self.owner().requests.unsubscribe(self.topic(), token); });
+      .getter<&Awaitable::done>("done")
+      .setter<&finish_wait>("wait_has_result")
+      .method<&wait_seconds>("wait")
+      .method<&Awaitable::cancel>("cancel")
+      .method<&Awaitable::close>("close")
+      .method<&Awaitable::begin_wait>("begin_wait")
+      .method<&Awaitable::end_wait>("end_wait")
+      .method<&Awaitable::stop_expecting_wait>("stop_expecting_wait")
+      .method<&Awaitable::is_passed_around>("is_passed_around")
+      .method<&Awaitable::is_landing>("is_landing")
+      .method<&subscribe>("subscribe")
+      .method<&unsubscribe>("unsubscribe");
 }
 
 }  // namespace sennit::python

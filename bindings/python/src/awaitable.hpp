@@ -1,8 +1,7 @@
 // What Python holds of an operation, and waits for. There is one class for each way in which a wait can give up.
 #pragma once
 
-#include "receives.hpp"
-#include "results_in_transit.hpp"
+#include "bindings.hpp"
 
 namespace sennit::python {
 
@@ -71,4 +70,28 @@ std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<
 /// The next remote write with immediate data. Nothing is posted, and the write is taken only as it is shown.
 std::unique_ptr<Awaitable> await_write(EndpointHandle& owner);
 
+/// What a `_core.Request` holds.
+struct AwaitableInPython {
+  operator Awaitable&() const { return *awaitable; }  // NOLINT(google-explicit-constructor): for `DirectCaster`.
+
+  py::object owner;  ///< First, so that it outlives the other.
+  std::unique_ptr<Awaitable> awaitable;
+};
+
 }  // namespace sennit::python
+
+template <>
+struct pybind11::detail::type_caster<sennit::python::Awaitable>
+    : sennit::python::DirectCaster<sennit::python::Awaitable, sennit::python::AwaitableInPython> {};
+
+template <>
+struct pybind11::detail::type_caster<std::unique_ptr<sennit::python::Awaitable>> {
+  static constexpr auto name = const_name("Request");
+
+  static handle cast(std::unique_ptr<sennit::python::Awaitable> awaitable, return_value_policy, handle) {
+    using namespace sennit::python;
+    if (!awaitable) return none().release();
+    auto owner = reinterpret_borrow<object>(awaitable->owner().in_python());
+    return DirectClass<AwaitableInPython>::make({std::move(owner), std::move(awaitable)});
+  }
+};

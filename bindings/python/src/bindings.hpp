@@ -8,6 +8,7 @@
 #include <string>
 
 #include "counters.hpp"
+#include "direct.hpp"
 #include "process_bound.hpp"
 #include "receives.hpp"
 #include "results_in_transit.hpp"
@@ -40,6 +41,11 @@ class EndpointHandle {
   /// The wide endpoint of a job with teams, which must outlive this object.
   explicit EndpointHandle(Job* job) : wide_(std::in_place, *job) {}
 
+  /// The Python object that owns this one.
+  py::handle in_python() {
+    if (!in_python_) in_python_ = py::cast(this, py::return_value_policy::reference);
+    return in_python_;
+  }
   bool has_job() const { return job_.has_value(); }
   Job& job() { return *job_.value(); }
   const Settings& settings() {
@@ -144,6 +150,7 @@ class EndpointHandle {
   std::optional<ProcessBound<Alone>> alone_;
   std::optional<ProcessBound<Wide>> wide_;
   bool survives_ = false;
+  py::handle in_python_;
 };
 
 /// The environment's settings, changed by these.
@@ -162,3 +169,10 @@ void define_operations(py::class_<EndpointHandle>& endpoint);
 void define_job(py::class_<EndpointHandle>& endpoint);
 
 }  // namespace sennit::python
+
+template <>
+struct pybind11::detail::type_caster<sennit::Completion> : sennit::python::DirectCaster<sennit::Completion> {
+  static handle cast(const sennit::Completion& completion, return_value_policy, handle) {
+    return sennit::python::DirectClass<sennit::Completion>::make(completion);
+  }
+};

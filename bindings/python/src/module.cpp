@@ -19,11 +19,21 @@ void translate(std::exception_ptr thrown) try {
   });
 }
 
+py::handle rethrow;  ///< A function of pybind11's that throws the exception which its caller is handling.
+
 }  // namespace
+
+void direct::translate_exception() { Py_XDECREF(PyObject_CallNoArgs(rethrow.ptr())); }
+
+void direct::refuse(const char* name, py::handle argument) {
+  PyErr_Format(PyExc_TypeError, "%s(): the argument %.200R has the wrong type, or is out of range", name, argument.ptr());
+  throw py::error_already_set();
+}
 
 PYBIND11_MODULE(_core, module) {
   module.attr("version") = SENNIT_VERSION;
   module.attr("ANY_PEER") = static_cast<int>(kAnyPeer);
+  rethrow = py::cpp_function([] { throw; }).release();
   define_results(module);
   define_requests(module);
   py::class_<EndpointHandle> endpoint(module, "Endpoint");

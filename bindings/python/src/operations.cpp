@@ -1,6 +1,5 @@
 // The posting calls.
 #include "awaitable.hpp"
-#include "bindings.hpp"
 
 namespace sennit::python {
 namespace {
@@ -158,19 +157,16 @@ auto atomic(Self& self, int to, Remote target, AtomicOp op, AtomicType type, py:
 }  // namespace
 
 void define_operations(py::class_<EndpointHandle>& endpoint) {
-  const py::keep_alive<0, 1> of_endpoint;
-  endpoint.def("send", &send, of_endpoint)
-      .def("inject", &inject)
-      .def("flush", &flush_endpoint)
-      .def("receive", &receive, of_endpoint)
-      .def("peek", &peek, of_endpoint)
-      .def("receive_claimed", &receive_claimed, of_endpoint)
-      .def("discard", &discard, of_endpoint)
-      .def("watch", &watch, of_endpoint)
-      .def("next_write", &await_write, of_endpoint)
-      .def("read", &read_remote, of_endpoint)
-      .def("write", &write, of_endpoint)
-      .def("atomic", &atomic, of_endpoint);
+  DirectMembers(endpoint).method<&send>("send").method<&inject>("inject").method<&receive>("receive");
+  endpoint.def("flush", &flush_endpoint)
+      .def("peek", &peek)
+      .def("receive_claimed", &receive_claimed)
+      .def("discard", &discard)
+      .def("watch", &watch)
+      .def("next_write", &await_write)
+      .def("read", &read_remote)
+      .def("write", &write)
+      .def("atomic", &atomic);
 }
 
 }  // namespace sennit::python

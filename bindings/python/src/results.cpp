@@ -16,6 +16,16 @@ std::optional<std::string> address_of(const Result& result) {
   return result.address == Address{} ? std::nullopt : std::optional(result.address.to_string());
 }
 
+template <auto member>
+std::uint64_t field(const Completion& completion) {
+  return completion.*member;
+}
+
+auto immediate_of(const Completion& self) { return self.has_data ? std::optional(self.data) : std::nullopt; }
+bool is_ok(const Completion& self) { return self.status.ok(); }
+auto code_of(const Completion& self) { return name(self.status.code()); }
+auto outcome_of(const Completion& self) { return explain(self.status.outcome()); }
+
 const char* kind_of(const PeerEvent& event) {
   using enum PeerEvent::Kind;
   return event.kind == failed      ? "failed"
@@ -48,19 +58,18 @@ void define_atomics(py::module_& module) {
 
 void define_results(py::module_& module) {
   define_atomics(module);
-  py::class_<Completion>(module, "Completion", "How an operation ended.")
-      .def_property_readonly("peer", &peer_of<Completion>, "The peer's number, or its address if it has none.")
-      .def_property_readonly("address", &address_of<Completion>)
-      .def_readonly("tag", &Completion::tag)
-      .def_readonly("size", &Completion::size, "Bytes moved.")
-      .def_readonly("message_size", &Completion::message_size, "Of a receive or peek: the size that was sent.")
-      .def_property_readonly(
-          "immediate", [](const Completion& self) { return self.has_data ? std::optional(self.data) : std::nullopt; })
-      .def_property_readonly("ok", [](const Completion& self) { return self.status.ok(); })
-      .def_property_readonly("code", [](const Completion& self) { return name(self.status.code()); })
-      .def_property_readonly("outcome", [](const Completion& self) { return explain(self.status.outcome()); })
-      .def_property_readonly("failed_rank", &Completion::failed_rank)
-      .def("__repr__", &Completion::describe);
+  DirectMembers(DirectClass<Completion>::define(module, "sennit._core.Completion", "How an operation ended."))
+      .getter<&peer_of<Completion>>("peer", "The peer's number, or its address if it has none.")
+      .getter<&address_of<Completion>>("address")
+      .getter<&field<&Completion::tag>>("tag")
+      .getter<&field<&Completion::size>>("size", "Bytes moved.")
+      .getter<&field<&Completion::message_size>>("message_size", "Of a receive or peek: the size that was sent.")
+      .getter<&immediate_of>("immediate")
+      .getter<&is_ok>("ok")
+      .getter<&code_of>("code")
+      .getter<&outcome_of>("outcome")
+      .getter<&Completion::failed_rank>("failed_rank")
+      .method<&Completion::describe>("__repr__");
   py::class_<PeerEvent>(module, "PeerEvent", "A peer failed, restarted or closed its endpoint.")
       .def_property_readonly("kind", &kind_of)
       .def_property_readonly("reason", [](const PeerEvent& self) { return name(self.reason); })
