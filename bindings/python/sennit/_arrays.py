@@ -100,7 +100,7 @@ def _dtypes_behind(data: Any) -> Iterator[np.dtype[Any]]:
 def whole_records(data: Any) -> Any:
     """For data whose records overwrite others. NumPy shows the fields that a view leaves out as gaps, which the library
     would move too. Gaps are known to be padding if `align=True` has made them, or if the memory's owner has them."""
-    if type(data) is np.ndarray and data.dtype.names is None:
+    if (type(data) is np.ndarray and data.dtype.names is None) or type(data) is bytearray:
         return data
     dtypes = list(_dtypes_behind(data))
     if not dtypes or (record := dtypes[0]).names is None:

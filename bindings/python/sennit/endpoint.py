@@ -91,6 +91,8 @@ class Endpoint:
         self._regions: weakref.WeakSet[_core.Region] = weakref.WeakSet()
 
     def _number(self, peer: Peer) -> int:
+        if isinstance(peer, int):  # An `isinstance` that fails is slow.
+            return peer
         return self.peers.insert(peer) if isinstance(peer, (str, Identity)) else peer
 
     @property

@@ -7,7 +7,7 @@ import contextlib
 import time
 import weakref
 from collections.abc import Callable, Coroutine, Generator
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 from . import _core
 from ._loop import change_in, in_line, running_task, seconds, soon, watching
@@ -34,7 +34,7 @@ class Request(Coroutine[Any, Any, T]):
     def wait(self, timeout: float | None = None) -> T:
         """Blocks without the GIL. After `TimedOut` or Ctrl-C it can be waited for again."""
         if self._core.wait(seconds(timeout)):
-            return cast(T, self._result())
+            return self._result()
         raise error_for("timed_out", f"the operation has not ended after {timeout} s")
 
     def cancel(self) -> bool:
@@ -69,7 +69,7 @@ class Request(Coroutine[Any, Any, T]):
         if thrown is not None:
             raise thrown
         await self._end()
-        return cast(T, self._result())
+        return self._result()
 
     async def _end(self) -> None:
         self._core.resume()
@@ -89,13 +89,13 @@ class Request(Coroutine[Any, Any, T]):
                 with watching(self._endpoint.descriptor(), self._endpoint.drain):
                     await (soon(changed) if self._core.is_delayed() else changed)
 
-    def _result(self) -> Any:
+    def _result(self) -> T:
         completion = self._core.completion
         assert completion is not None
         if completion.ok:
-            return completion if self._fetched is None else self._fetched[()]
+            return completion if self._fetched is None else self._fetched[()]  # type: ignore[no-any-return]
         if completion.code == "no_message":
-            return None
+            return None  # type: ignore[return-value]
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
@@ -128,7 +128,7 @@ class Receive(Request[T]):
     """
 
     def __init__(self, endpoint: _core.Endpoint, core: _core.Request):
-        super().__init__(endpoint, core)
+        Request.__init__(self, endpoint, core)  # `super()` is slow, here and in `wait`.
         if (task := running_task()) is not None:
             _expect_wait(task, core)
 
@@ -136,7 +136,7 @@ class Receive(Request[T]):
         has_result = False
         try:
             self._core.begin_wait()
-            result = super().wait(timeout)
+            result = Request.wait(self, timeout)
             has_result = True
             return result
         except (Truncated, Overtaken):

@@ -26,7 +26,8 @@ py::handle rethrow;  ///< A function of pybind11's that throws the exception whi
 void direct::translate_exception() { Py_XDECREF(PyObject_CallNoArgs(rethrow.ptr())); }
 
 void direct::refuse(const char* name, py::handle argument) {
-  PyErr_Format(PyExc_TypeError, "%s(): the argument %.200R has the wrong type, or is out of range", name, argument.ptr());
+  PyErr_Format(PyExc_TypeError, "%s(): the argument %.200R has the wrong type, or is out of range", name,
+               argument.ptr());
   throw py::error_already_set();
 }
 
