@@ -15,7 +15,9 @@ bool Requests::may_take() const { return !taking_ && !owner_.in_recover; }
 void Requests::take_or_follow(Duration timeout) {
   owner_.queue();  // Throws in a child that a signal's handler has forked, which would follow for ever.
   if (!may_take()) return follow(timeout);
-  if (!take(timeout)) collect();
+  // A queue that is asked for more than it has reads the sockets, which would delay the answer to a message.
+  const bool awaits_one = pending_.size() == 1 && timeout > Duration::zero();
+  if (!take(timeout, awaits_one ? 1 : kBatch) && !(awaits_one && pending_.empty())) collect();
   release_garbage();
 }
 
@@ -52,7 +54,7 @@ void Requests::record_now() {
   wake_threads();
 }
 
-bool Requests::take(Duration timeout) {
+bool Requests::take(Duration timeout, std::size_t most) {
   CompletionQueue& queue = owner_.queue();
   const InUse use(owner_, InUse::even_in_recover);
   taking_ = true;
@@ -61,15 +63,16 @@ bool Requests::take(Duration timeout) {
   {
     const GilReleased released;
     const std::lock_guard lock(batch_mutex_);
-    unrecorded_ = count = timeout > Duration::zero() ? queue.wait(batch_, timeout) : queue.poll(batch_);
+    const std::span room = std::span(batch_).first(most);
+    unrecorded_ = count = timeout > Duration::zero() ? queue.wait(room, timeout) : queue.poll(room);
   }
   taking_ = false;
   record_batch();
-  if (count < kBatch) emptied_by_take_ = takes_;
+  if (count < most) emptied_by_take_ = takes_;
   collect_at_ = 2 * pending_.size() + kBatch;
   const bool posted_again = owner_.receives.return_messages();
   wake_threads();
-  return count < kBatch && !posted_again;
+  return count < most && !posted_again;
 }
 
 void Requests::follow(Duration timeout) {

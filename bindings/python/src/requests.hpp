@@ -112,8 +112,8 @@ class Requests {
   };
 
   bool may_take() const;
-  /// Returns whether the queue is empty now.
-  bool take(Duration timeout);
+  /// Returns whether the queue is known to be empty now.
+  bool take(Duration timeout, std::size_t most = kBatch);
   void follow(Duration timeout);
   void record_batch();
   void record(Completion& completion);
