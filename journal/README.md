@@ -161,6 +161,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [libfabric.md](libfabric.md): a provider too thin to break a promise.
 - [python.md](python.md): one queue under many threads and event loops.
+- [python-latency.md](python-latency.md): what a message costs in Python, and cheaper calls into C++.
 - [pytorch.md](pytorch.md): a back end in Python, training that needs no checkpoint, and where gloo is faster.
 - [observing.md](observing.md): looking into a running process.
 - [explaining.md](explaining.md): finding the critical path of a large job.
