@@ -76,6 +76,25 @@ The late ranks had nothing pending and were closing, and their machines had drop
 
 Staying only while somebody asks would cost a healthy job nothing. But a witness cannot tell a question from a FIN, which is inside the cipher. A fixed stay would slow every small job.
 
+## A review of the spares
+
+A model that had not written `--spares` tried it on three lab hosts with one rank each, on a busy machine, once for each case.
+
+| trial | result |
+|---|---|
+| A member is killed, with and without `--restart`. | A spare takes its place within a second of the news. |
+| A member is stopped, and the only spare left is on its machine, or on a machine of its own. | That spare takes its place after 9 to 10 s. |
+| The first machine leaves on notice, and comes back with `--join`. | Its spare replaces the next rank that is killed. |
+| Four orders of notice, with a folder on each machine's own disk. Every disk whose launcher gave 0 is wiped. | The next job restores the last step each time. |
+| A member is killed as the job finishes, with the spare on a machine of its own. | The spare exits with 0 at once. |
+| A spare is stopped until the job has ended. | Its machine's rank finishes 8 s late. The spare exits with 0 and a warning, 18 s after it wakes. It does so too if the job has lost work, as the table of statuses allows. |
+| Thirteen odd values of `--spares`. | Each is read as a number or refused at once. |
+| `should_resize` without a size, and teams of one. | The job grows into all its spares at once. That follows from the rules for spares, but the manual did not say so. |
+| A rank exits before it joins, or one machine has another `--spares`. | That rank or the other first ranks fail with a clear error, and the spares wait on. After a failed start the launchers exit after 126 s, and a machine that has only spares gives 0. |
+
+The last case is not mended. `--start-with` has it too, but only on the machines that have spares. The server answers no inquiry of another size, and tells no spare that a start was abandoned.
+A refusal would be wrong where the first ranks are about to be started again, or where an earlier job of that name still holds the port, so it needs more than a line.
+
 ## What is still wrong
 
 - **The aims of 7 and 8 s are missed.** All four reports came after 7.0 s, where four machines took 6.0. That fits the second of patience that follows any refuted suspicion for 70 s, which a slow gather would renew. Refutations are not logged by default, so this is inferred.
