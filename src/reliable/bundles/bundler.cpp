@@ -22,11 +22,13 @@ void Bundler::pay_for_repair(const ActiveSession& active, Time now) {
 bool Bundler::is_untroubled(const ActiveSession& active, Time now) const {
   const SendState& out = active.out;
   const bool is_in_trouble = out.loss_detector.has_losses() || out.is_overdue() || active.padding.pads();
-  // An ACK frame may need all of the smallest packet.
-  const bool has_room = full_packet_bytes(active) >= ProviderLimits::least_packet_bytes;
-  return is_allowed_ && !is_in_trouble && !out.spread() && has_room &&
-         (active.in.came_in_bundle ? hub_allowance_ : allowance_).holds(now) &&
-         paths_.is_on_default_path(*active.address);
+  return is_allowed_ && !is_in_trouble && !out.spread() &&
+         (active.in.came_in_bundle ? hub_allowance_ : allowance_).holds(now) && path_takes_segments(active);
+}
+
+// An ACK frame may need all of the smallest packet.
+bool Bundler::path_takes_segments(const ActiveSession& active) const {
+  return full_packet_bytes(active) >= ProviderLimits::least_packet_bytes && paths_.is_on_default_path(*active.address);
 }
 
 bool Bundler::suits_with_care(const ActiveSession& active, std::size_t backlog_bytes, Time now) const {

@@ -48,6 +48,7 @@ class Bundler {
   }
   /// Whether bundles pay for this endpoint, and nothing about the session or its path bars them.
   bool is_untroubled(const ActiveSession& active, Time now) const;
+  bool path_takes_segments(const ActiveSession& active) const;
   /// Calls `give_turn`, and keeps the packets that it has built until `flush`, which must follow in the same slice.
   template <class GiveTurn>
   void collect(ActiveSession& active, const Backlog& backlog, Time now, GiveTurn give_turn) {

@@ -171,7 +171,7 @@ void FanIn::attend_carrying(ActiveSession& active, Time now) {
   if (active.out.highest_echo() < errand_.asked) return;
   const std::size_t granted = active.out.unused_grant();
   if (granted == 0 && active.out.carried() != 0) return;
-  if (!paths_.is_on_default_path(*active.address)) return abandon(now);
+  if (!bundler_.path_takes_segments(active)) return abandon(now);
   send_granted(active, granted, survey(errand_.receiver.tag, now).data_bytes, now);
 }
 

@@ -65,6 +65,11 @@ TEST(Wiretap, DoesNotBlameACarrierForABundleThatCameDamaged) {
   expect_clean({.first_seed = 3000672000237, .mode = Mode::encrypted});
 }
 
+// Its session has shrunk to the smallest packets, and owes a probe that is padded to their size.
+TEST(Carrier, SendsNoFrameOfItsOwnInASegmentThatHasNoRoomForIt) {
+  expect_clean({.first_seed = 3500731012206, .mode = Mode::encrypted});
+}
+
 TEST(Modes, ASeedDrawsOneOfTheTwoAndNothingElseDiffers) {
   for (const auto run : {run_faults, run_survival}) {
     for (std::uint64_t seed = 1; seed <= 4; ++seed) {
