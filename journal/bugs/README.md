@@ -3,6 +3,13 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 manual describes [the open ones](../../docs/known-issues.md) for users.
 
+## Reproduced at e675577b
+
+| bug | state | what happened |
+|---|---|---|
+| [carriers_frame_overflows_segment](carriers_frame_overflows_segment.md) | fixed | A carrier whose packets had shrunk to 512 bytes broke an invariant |
+| [prompt_acks_hide_black_hole](prompt_acks_hide_black_hole.md) | open | A session failed with `path_drops_data` without having tried smaller packets |
+
 ## Reproduced at 8a8a0ac8
 
 | bug | state | what happened |
