@@ -26,6 +26,9 @@ Two more came from running the tests in a network of their own, which CI does no
 | `head_node_under_other_mpis`, under MPICH | The test did not choose MPICH's libfabric module, so it had run over UCX and shown nothing. Over Sennit it failed every time. **The library** knew only the older name of the variable in which MPICH's launcher names the host, and so a head node took its outward adapter. | The test chooses the module, and the library reads `PMI_HOSTNAME`. |
 | both cases of that test, once and at the same moment | The launcher found "no route to host" after 3 s, while hundreds of other namespaces came and went. The likely cause is that the kernel had not yet started the switch's ports, which it does from a queue that all namespaces share. That was not proven. | `netlab up` returns only once the ports forward. |
 
+Of 3,478 such runs outside MPI and PyTorch, five failed. Three were `chained_leavers` before its mends, and one was the test under MPICH. **The fifth is not traced.** In `silent_team_holds_up_first_flush` a flush took 14.1 s, where 10 are allowed.
+The machine's load average was near 1,000, and two ranks had suspected the silent one, but the flushing rank had not. In 48 further runs that flush took 9.0 to 9.9 s. In 111 on cores that were more crowded still it took up to 11.3 s, and in turns the build before these changes was as slow as this one.
+
 ## MPI, libfabric and Slurm
 
 These tests ran in a shuffled order on four cores, with 1.5 to 2.5 times as much measured load as that. In one pass over all 369 tests of real processes, other programs also took all four cores for 0.2 to 0.9 s about every 4 s. That pass found nothing.
