@@ -22,6 +22,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 ## Decisions of version 0.5
 
 - [thousand-machines.md](thousand-machines.md): the night of 8,000 ranks through two faults, on the 500 machines that could be had; spares on every machine; and late exits.
+- [waiting-patches.md](waiting-patches.md): spares in a large join, bundles for shares of a few packets, and why they are not merged yet.
 - [large-gathers.md](large-gathers.md): a header for each sender, payload granted only where it can be kept, and a baseline of delay that a neighbour had spoilt.
 - [stock-kernels.md](stock-kernels.md): several sockets on one port in place of a large buffer, and what the table of neighbours does to a large job.
 - [accumulate.md](accumulate.md): any size, what is atomic, exactly once by a tally, and under MPI.
