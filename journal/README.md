@@ -17,7 +17,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 7. [rate-contract.md](rate-contract.md): telling an overloaded peer from a dead one when thousands wait for it.
 8. [recovery.md](recovery.md): epochs, and agreement over a tree of machines on who has failed.
 9. [real-machines.md](real-machines.md): what hundreds of real machines showed that the simulator had not.
-10. [chaos.md](chaos.md): checking the promises between real processes, and all that it found. [one-check.md](one-check.md) says how two such checks became one, and [checking-names.md](checking-names.md), [checking-dense.md](checking-dense.md), [checking-features.md](checking-features.md), [checking-release.md](checking-release.md) and [checking-survive.md](checking-survive.md) what it found in 0.5.
+10. [chaos.md](chaos.md): checking the promises between real processes, and all that it found. [one-check.md](one-check.md) says how two such checks became one, and [checking-names.md](checking-names.md), [checking-dense.md](checking-dense.md), [checking-features.md](checking-features.md), [checking-release.md](checking-release.md), [checking-survive.md](checking-survive.md) and [checking-0.5.md](checking-0.5.md) what it found in 0.5.
 
 ## Decisions of version 0.5
 

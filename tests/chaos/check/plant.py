@@ -96,8 +96,8 @@ def fail_late(record):
     life.rows.done[index] += 60 * SECOND
 
 
-def fail_late_in_hole(kind, way):
-    """A cut of 6 s and then a hole of 6 s in the way of the data are one absence."""
+def fail_late_in_hole(kind, way, limits=(0, 300)):
+    """A cut of 6 s and a hole of 6 s in the way of the data are one absence, in either order."""
 
     def plant(record):
         life, _ = some(record, kind, ok=True)
@@ -107,7 +107,7 @@ def fail_late_in_hole(kind, way):
             if life.rows["size"][index] > 1000 and record.lives[life.rows.life[index] - 1].host != life.host
         )
         life.rows.posted[index] = start = int(life.born) - 60 * SECOND
-        for above, span in (0, [start - 1, start + 6 * SECOND]), (300, [start + 6 * SECOND, start + 12 * SECOND]):
+        for above, span in zip(limits, ([start - 1, start + 6 * SECOND], [start + 6 * SECOND, start + 12 * SECOND])):
             record.truth["faults"].append(
                 dict(kind="cut", side=[life.host], way=way, above=above, inner=span, outer=[0, 0])
             )
@@ -599,6 +599,7 @@ PLANTS = dict(
     chains=CHAINS,
     short_chain=CHAINS,
     elastic=ELASTIC,
+    spares=ELASTIC,
     teams=TEAMS,
     notices=[(65, "a last copy leaves", edit("restored", what="data_lost"))],
     shapes=[(69, "a failed accumulate is applied twice", change(WRITE, dict(ok=False), flaws=SPOILED))],
@@ -625,6 +626,10 @@ PLANTS = dict(
     launches=LAUNCHES,
     distributed=DISTRIBUTED,
     storm=MESH,
+    narrows=[
+        (7, "a write outlasts a hole and a cut", fail_late_in_hole(WRITE, "out", (300, 0))),
+        (7, "so does a read", fail_late_in_hole(READ, "in", (300, 0))),
+    ],
     extras=EXTRAS,
     zombies=ZOMBIES,
     held=HELD,
@@ -633,6 +638,7 @@ PLANTS = dict(
     sick=SICK,
     exits=EXITS,
     torch=TORCH,
+    torch_spares=TORCH,
 )
 
 

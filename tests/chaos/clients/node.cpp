@@ -1,9 +1,9 @@
 // node FOLDER NODE LIFE SEED PACE: one life of one node. It posts random operations to all other nodes, and records
 // each, with what it then finds in its own memory and in its peer's. It draws no conclusion: judge_mesh.py does.
 // PACE is `busy`, `sparse` (a few operations a second), `spoke` (only to the last node), `bulk` (few and large),
-// `flood` (sends only) or `sink` (is slow to receive). With $EXTRAS it also has threads that inject and flush, reads a
-// counter between its atomics, sends messages that are too large for their receives, claims messages by peeks, forks,
-// and injects a last burst as it closes.
+// `lean` (small messages, which the oldest receive for their sender takes), `flood` (sends only) or `sink` (is slow to
+// receive). With $EXTRAS it also has threads that inject and flush, reads a counter between its atomics, sends messages
+// that are too large for their receives, claims messages by peeks, forks, and injects a last burst as it closes.
 #include <algorithm>
 #include <atomic>
 #include <csignal>
@@ -194,6 +194,7 @@ class Node {
       if (flood) n = 0;
       if (n == node_ || peers_[n].pending >= (flood ? 30'000 : 64) || held_ > (flood ? 160U : 24U) << 20) continue;
       Row row = draw_operation(n, flood);
+      if (lean_ && draw(50) != 0) row.size = std::min(row.size, draw_size(256));
       if (shapes_ && row.size > 16) row.size &= ~0ULL << draw(std::bit_width(row.size));  // so that it has divisors
       post_operation(row);
     }
@@ -226,7 +227,7 @@ class Node {
   Row draw_operation(u64 n, bool flood) {
     const u64 dice = draw(board_.lives[peers_[n].life].only_receives ? 50 : 100);
     const u64 windows = offsetof(Exposed, windows), counter = draw(2) ? life_ : 511;
-    if (draw(flood ? 2000 : pace_ == "bulk" ? 3 : 150) == 0)
+    if (!lean_ && draw(flood ? 2000 : pace_ == "bulk" ? 3 : 150) == 0)
       return {.kind = kSend, .peer = n, .tag = 2, .size = 8 + draw(kLarge - 8)};
     if (flood) return {.kind = kSend, .peer = n, .tag = draw(2), .size = 4096};
     if (extras_ && draw(100) == 0)
@@ -244,8 +245,24 @@ class Node {
     return {.kind = kFetch, .peer = n, .tag = offsetof(Exposed, counters) + 8 * counter, .size = 8, .slot = counter};
   }
 
-  /// The last slot of each size takes any message, so that none waits for ever. A receive that `claims` begins as a
-  /// peek.
+  struct Pattern {
+    u64 from;
+    bool masked;
+  };
+
+  /// The last slot of each size takes any message, so that none waits for ever.
+  Pattern draw_pattern(u64 slot) {
+    const bool open = slot % 8 == 7, masked = open || draw(2);
+    return {open || draw(8) == 0 ? kAny : (node_ + 1 + draw(board_.nodes - 1)) % board_.nodes, masked};
+  }
+
+  /// Each slot keeps to one peer and takes both tags. A few do not, and no shortcut may pass them over.
+  Pattern draw_lean_pattern(u64 slot) {
+    const u64 from = draw(100) == 0 ? kAny : (node_ + 1 + slot % (board_.nodes - 1)) % board_.nodes;
+    return {from, slot >= kSmallSlots || draw(50) != 0};
+  }
+
+  /// A receive that `claims` begins as a peek.
   void post_receives(bool claims = false) {
     if (extras_ && (!cramped_ || cramped_->ends))
       cramped_ = post({.kind = kCramped, .peer = kAny, .tag = 4, .size = kCrampedBytes}, cramped_buffer_);
@@ -255,8 +272,8 @@ class Node {
       std::byte* buffer = me_.slots[free.slot];
       if (free.wiped && (buffer[0] != std::byte{} || std::memcmp(buffer, buffer + 1, free.wiped - 1)))
         free.user->flaws |= kTouched;
-      const bool large = free.slot >= kSmallSlots, open = free.slot % 8 == 7, masked = open || draw(2);
-      const u64 from = open || draw(8) == 0 ? kAny : (node_ + 1 + draw(board_.nodes - 1)) % board_.nodes;
+      const bool large = free.slot >= kSmallSlots;
+      const auto [from, masked] = lean_ ? draw_lean_pattern(free.slot) : draw_pattern(free.slot);
       receives_[free.slot] = post({.kind = kReceive,
                                    .peer = from,
                                    .tag = large ? 2 : draw(2),
@@ -392,6 +409,7 @@ class Node {
   const std::string folder_;
   const u64 node_, life_;
   const std::string pace_;
+  const bool lean_ = pace_ == "lean";
   std::mt19937_64 random_;
   Life* files_[kLives]{};
   Board& board_ = *map_file<Board>(folder_ + "/board");

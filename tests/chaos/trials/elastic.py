@@ -13,10 +13,11 @@ HOSTS, PER_HOST = 6, 2
 
 
 class ElasticJob(Job):
-    def __init__(self, folder: str, seed: int, patience: int, team_size: int) -> None:
-        self.folder, self.wanted = folder, HOSTS * PER_HOST if team_size else 6
+    def __init__(self, folder: str, seed: int, patience: int, team_size: int, spares_each: int = 0) -> None:
+        self.folder, self.wanted = folder, HOSTS * PER_HOST if team_size or spares_each else 6
         self.want(self.wanted)
-        flags = ["--begin", "--start-with", 6, "--notice", "USR2", "--restart", 100]
+        spares = ["--spares", spares_each] if spares_each else ["--start-with", 6]
+        flags = ["--begin", *spares, "--notice", "USR2", "--restart", 100]
         command = [f"{CLIENTS}/elastic", 1, patience, team_size]
         super().__init__(
             folder, seed, HOSTS, PER_HOST, flags, command, loss=[0, 1, 5][seed % 3], ALIKE=[None, "1"][seed // 2 % 2]
@@ -131,6 +132,12 @@ def elastic(folder: str, seed: int) -> None:
         job.endure(FAULTS + ["grow"] * 3)
 
 
+def spares(folder: str, seed: int) -> None:
+    """A job of 12 ranks has a further spare on every machine, so the others share the work of one that is lost."""
+    with ElasticJob(folder, seed, [0, 3][seed % 2], 0, spares_each=1) as job:
+        job.endure([*MILD, "kill all", "pause", "cut", "machine", "machine", "notice"])
+
+
 def teams(folder: str, seed: int) -> None:
     """Teams of two or three fail alone, while all their ranks add the same shots to each other's images."""
     with ElasticJob(folder, seed, -1, 2 + seed % 2) as job:
@@ -150,4 +157,4 @@ def notices(folder: str, seed: int) -> None:
         job.end()
 
 
-TRIALS = [elastic, teams, notices]
+TRIALS = [elastic, spares, teams, notices]

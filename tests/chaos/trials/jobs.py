@@ -7,7 +7,9 @@ import random
 import re
 import shutil
 import signal
+import sys
 import time
+from pathlib import Path
 
 from lab import counters
 from lab.hosts import (
@@ -204,6 +206,42 @@ class Job(Lab):
         self.truth["left"] = [name for host in self.launchers for name in self.ranks(host).values()]
 
 
+class SpokenJob(Job):
+    """Its faults strike whoever speaks for a machine: the first rank, and the launcher that proves exits."""
+
+    def in_order(self, host: int) -> list[dict[int, str]]:
+        """Each rank of the host by itself, the lowest first."""
+
+        def number(name: str) -> int:
+            found = re.search(rb'"rank":(\d+)', Path(self.folder, name).read_bytes())
+            return int(found[1]) if found else sys.maxsize
+
+        return [{pid: name} for pid, name in sorted(self.ranks(host).items(), key=lambda rank: number(rank[1]))]
+
+    def strike(self, kinds: list[str]) -> None:
+        pick = self.random.choice
+        host = pick([0, self.random.randrange(self.hosts)])  # The first machine's speaker also leads the job.
+        for victims in self.in_order(host)[: pick([1, 1, 2])]:
+            kind, seconds = pick(kinds), self.random.uniform(*pick([(2, 4.9), (4, 4.9), (5, 10), (11, 14)]))
+            if "launcher" in kind:
+                self.later(lambda s=seconds: self.pause([self.launchers[host].pid], s, lives=[], harmless=True))
+                time.sleep(pick([0.01, 1]))
+            if "kill" in kind:
+                self.kill(victims)
+            if "pause" in kind:
+                self.later(lambda s=seconds, v=victims: self.pause(list(v), s, lives=list(v.values())))
+            time.sleep(pick([0, 0.05, 1.2]))
+
+
+class SparedJob(Job):
+    """Every machine also runs a spare. Only the first launch of each may begin the job."""
+
+    def launch_all(self) -> None:
+        command, self.command = self.command, ["--begin", *self.command]
+        super().launch_all()
+        self.command = command
+
+
 MILD = ["kill", "short pause", "short cut"]
 ALL = MILD + ["kill all", "pause", "cut", "cut", "part"]
 
@@ -315,6 +353,19 @@ def torch(folder, seed):
     """A training on four hosts, with replacements."""
     with Job(folder, seed, 4, 1, ["--restart", 100], [PYTHON, f"{ROOT}/clients/train.py"], loss=seed % 2) as job:
         job.suffer(60, ALL + ["kill"] * 4 + ["machine"], MILD[1:])
+
+
+def torch_spares(folder: str, seed: int) -> None:
+    """The same with a spare on each host, which takes a lost rank's place."""
+    flags = ["--spares", 1, "--restart", 100]
+    with SparedJob(folder, seed, 4, 1, flags, [PYTHON, f"{ROOT}/clients/train.py"], loss=seed % 2) as job:
+        job.suffer(60, ALL + ["kill"] * 3 + ["kill all", "machine"], MILD[1:])
+
+
+def speakers(folder: str, seed: int) -> None:
+    """The first ranks of a host are killed or paused, and its launcher is paused, alone or meanwhile."""
+    with SpokenJob(folder, seed, 4, 4, ["--restart", 100], [f"{CLIENTS}/rank", 1, -1], loss=[0, 1, 5][seed % 3]) as job:
+        job.suffer(80, ["kill", "pause", "launcher", "launcher and kill", "launcher and pause"], [])
 
 
 def keepers(folder, seed):
@@ -653,4 +704,4 @@ def distributed(folder, seed):
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
 TRIALS += [keepers, plain, proofs, overtaken, rollbacks, few_ports, dense, dense_shrink, dense_proofs, flurries]
-TRIALS += [carriers, alike]
+TRIALS += [carriers, alike, torch_spares, speakers]

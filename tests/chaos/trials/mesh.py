@@ -172,6 +172,14 @@ class Mesh(Lab):
         time.sleep(seconds)
         self.cut([host], then, *second)
 
+    def narrow_and_cut(self, host: int) -> None:
+        """A cut of only large packets becomes a one-way cut of all, early or just before the deadline."""
+        pick = self.random.choice
+        seconds = self.random.uniform(*pick([(1, 7), (7, 8.4)]))
+        self.later(self.cut, [host], seconds + 0.2, pick(["both", "in", "out"]), 300)
+        time.sleep(seconds)
+        self.cut([host], 14 - seconds, pick(["in", "out"]))
+
     def strike(self, nodes):
         """One fault of any kind, which may overlap others. A process suffers one at a time."""
         pick, free = self.random.choice, [node for node in nodes if node not in self.engaged]
@@ -357,6 +365,16 @@ def absences(folder, seed):
             time.sleep(mesh.random.uniform(0.5, 3))
 
 
+def narrows(folder: str, seed: int) -> None:
+    """A cut of large packets becomes a one-way cut. With an odd seed, one of the hosts has 18 nodes."""
+    nodes, per_host = [(8, 2), (20, 18)][seed % 2]
+    with Mesh(folder, seed, ("node",) * nodes, per_host=per_host, loss=[0, 1, 5][seed % 3]) as mesh:
+        for _ in until(75):
+            mesh.narrow_and_cut(mesh.random.randrange(nodes) // per_host)
+            mesh.settle()
+            time.sleep(3.1)
+
+
 def lossy(folder, seed):
     """Outages of 4.9 s while 30% of all packets are lost."""
     with Mesh(folder, seed, loss=30) as mesh:
@@ -474,6 +492,25 @@ def spokes(folder: str, seed: int) -> None:
         counters.insist_on(mesh, "turns_parked", "packets_fanned_in")
         mesh.later(mesh.flicker, 60)
         mesh.storm(60, 1.5, range(20))
+
+
+def lean(folder: str, seed: int) -> None:
+    """Four neighbours exchange small messages by the shortcuts of shared memory, and are stopped and killed."""
+    with Mesh(folder, seed, ("node",) * 5, ["lean"] * 5, per_host=4, profile="clean") as mesh:
+        mesh.later(mesh.flicker, 60)
+        mesh.storm(60, 3, range(5))
+
+
+class MixedMesh(Mesh):
+    def begin(self, node: int, port: int, **settings: str) -> None:
+        super().begin(node, port, SENNIT_CIPHER=self.random.choice(["auto", "aes-gcm"]), **settings)
+
+
+def ciphers(folder: str, seed: int) -> None:
+    """A storm, amid late and damaged packets, in which half of the lives insist on AES-GCM."""
+    with MixedMesh(folder, seed, loss=[0, 1, 10][seed % 3], SENNIT_ENCRYPT="1") as mesh:
+        mesh.echo()
+        mesh.storm(50, 2)
 
 
 def lanes(folder: str, seed: int) -> None:
@@ -633,6 +670,7 @@ TRIALS = [
     crowd,
     short,
     absences,
+    narrows,
     lossy,
     holes,
     idle,
@@ -649,6 +687,8 @@ TRIALS = [
     bundles,
     fan_in,
     spokes,
+    lean,
+    ciphers,
     lanes,
     zombies,
     held,
