@@ -71,7 +71,7 @@ NAMES = [*RECIPES, *GROUPS]
 WITHOUT_ATOMICS = ["ofi-net", "mpi-net"]
 PATTERNS_WITH_ATOMICS = ["night", "chain"]
 
-TCP_CHOICES = ["stock", "tuned", "cubic", "bbr"]
+TCP_CHOICES = ["stock", "tuned", "cubic", "reno", "bbr"]
 
 
 @dataclass(eq=False)

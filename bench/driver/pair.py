@@ -27,8 +27,10 @@ def parse_label(label, build):
     )
 
 
-def mpirun(layer):
-    return ["mpirun", "--allow-run-as-root", "-n", "2", "--bind-to", "none", "--mca", *layer.split()]
+def mpirun(layer: str, prefix: Path | None = None) -> list[str]:
+    """`prefix` is where Open MPI is installed, unless it is the system's."""
+    launcher = ["env", f"LD_LIBRARY_PATH={prefix}/lib", f"{prefix}/bin/mpirun"] if prefix else ["mpirun"]
+    return [*launcher, "--allow-run-as-root", "-n", "2", "--bind-to", "none", "--mca", *layer.split()]
 
 
 def pinned(cores, rank_variable, priority=""):

@@ -9,7 +9,7 @@ Prints medians and ranges as a Markdown table, and with --out also writes the ra
   bench/run compare -n sweep --out results/sweep      time against loss
 
 A contender is NAME[:CHANGE...]. A change is VARIABLE=VALUE, a --flag for its program, build=FOLDER,
-or tcp=stock|tuned|cubic|bbr. Tuned, the default, is `netlab tune-tcp` with the better of the last two for the network.
+or tcp=stock|tuned|cubic|reno|bbr. Tuned, the default, is `netlab tune-tcp` with CUBIC or BBR, as suits the network.
 The change `latest` takes Open MPI, UCX and libfabric from the folder $OPEN_MPI_5. MPICH is taken from $MPICH, which
 must also be set when the build is configured. The group `latest` is all of those baselines.
 """
@@ -30,8 +30,8 @@ def define(add):
     add("-p", "--patterns", nargs="+", default=["night"], choices=["night", "all-to-all", "chain", "phases"])
     add("--steps", type=int, default=500)
     add("--step-bytes", default="1MB")
-    add("--compute-ms", default="0", help="each rank also computes for up to so long in every step")
-    add("--sleep-ms", default="0", help="or sleeps")
+    add("--compute-ms", help="each rank also computes for up to so long in every step")
+    add("--sleep-ms", help="or sleeps")
     add("--warmup", type=int, default=10, help="untimed steps, in which the baselines make their connections (10)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the first round; by default a fresh one")
     add("--give-up", type=int, default=2, help="failures in a row after which a contender skips the case (2)")
@@ -44,6 +44,7 @@ def define(add):
 def run_case(options, lab, entrants, pattern):
     """Yields a result for each contender in each round. All get the round's seed, and who goes first rotates."""
     failures = dict.fromkeys(entrants, 0)
+    pauses = {"compute-ms": options.compute_ms, "sleep-ms": options.sleep_ms}
     for number in range(options.rounds):
         seed = options.seed + number
         night = [
@@ -52,9 +53,8 @@ def run_case(options, lab, entrants, pattern):
             f"--seed={seed}",
             f"--steps={options.steps}",
             f"--step-bytes={options.step_bytes}",
-            f"--compute-ms={options.compute_ms}",
-            f"--sleep-ms={options.sleep_ms}",
             f"--warmup={options.warmup}",
+            *(f"--{name}={value}" for name, value in pauses.items() if value),  # The first version has neither.
         ]
         for entrant in in_turn(entrants, number):
             if failures[entrant] >= options.give_up or not entrant.can_run(pattern):

@@ -3,9 +3,10 @@
 In a virtual machine the cores move and their speed changes from one second to the next. So all contenders run at once
 and take turns of a few milliseconds. Prints Markdown: the median microseconds for a message, and the median of each
 turn's speed against the better baseline's. --line keeps only the turns in which a cache line's time between the cores
-lay in a range.
+lay in a range, and --far makes one table of the turns in which it was shorter than so many ns, and one of the others.
 
   bench/run one-host-sweep
+  bench/run one-host-sweep -r 100 --far 100 --open-mpi /opt/openmpi-5 -p pingpong -s 8
   bench/run one-host-sweep -r 15 --line 0 200 --ratios
   bench/run one-host-sweep -p exchange-fresh -s 8 32768 -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build mpi
 """
@@ -13,7 +14,10 @@ lay in a range.
 import os
 import subprocess
 import tempfile
+from argparse import Namespace
 from contextlib import ExitStack
+from itertools import product
+from pathlib import Path
 from statistics import median
 
 from .. import pair
@@ -37,7 +41,7 @@ class Contender:
         command = [
             "timeout",
             "900",
-            *pair.mpirun(LAYERS[name]),
+            *pair.mpirun(LAYERS[name], options.open_mpi),
             *pinned,
             build / "bin/pair-sweep",
             "sennit" if name == "sennit" else "mpi",
@@ -60,15 +64,12 @@ class Contender:
         return tuple(map(float, self.job.stdout.readline().split()))
 
 
-def turns_of(case, contenders, options, lines):
-    """For each turn that counts, every contender's time. The first only warms up."""
-    turns = []
-    for turn in range(options.repeats + 1):
-        results = {name: contenders[name].measure(*case) for name in in_turn(options.contenders, turn)}
-        if turn > 0 and all(options.line[0] <= line <= options.line[1] for _, line in results.values()):
-            turns.append({name: time for name, (time, _) in results.items()})
-            lines += [line for _, line in results.values()]
-    return turns
+def turns_of(case, contenders, options):
+    """For each turn, every contender's result. One more, before them, only warms up."""
+    return [
+        {name: contenders[name].measure(*case) for name in in_turn(options.contenders, turn)}
+        for turn in range(options.repeats + 1)
+    ][1:]
 
 
 def speed_text(name, turns, baselines):
@@ -91,16 +92,36 @@ def define(add):
     add("-r", "--repeats", type=int, default=9)
     add("--seconds", type=float, default=0.005, help="of each turn")
     pair.add_core_options(add)
+    add("--far", type=float, metavar="NS")
+    add("--open-mpi", type=Path, metavar="FOLDER", help="run everyone under the Open MPI that is installed there")
     add("--priority", action="store_true", help="keep most other work off the two cores, on a busy machine; needs root")
     add("--ratios", action="store_true")
 
 
+def print_table(cases: dict, least_ns: float, most_ns: float, options: Namespace) -> None:
+    kept = {
+        case: [turn for turn in turns if all(least_ns <= line <= most_ns for _, line in turn.values())]
+        for case, turns in cases.items()
+    }
+    lines = [line for turns in kept.values() for turn in turns for _, line in turn.values()]
+    if not lines:
+        print(f"In no turn did a cache line take {least_ns:g} to {most_ns:g} ns.\n")
+        return
+    times = {case: [{name: time for name, (time, _) in turn.items()} for turn in turns] for case, turns in kept.items()}
+    rows = [
+        row
+        for pattern in options.patterns
+        for row in rows_for(pattern, [times[pattern, size] for size in options.sizes], options)
+    ]
+    print(table(["", "", *(f"{size >> 10}K" if size >= 1024 else str(size) for size in options.sizes)], rows))
+    counts = sorted(map(len, kept.values()))
+    print(f"\nA cache line took {spread_of(lines)} ns. A cell is of {counts[0]} to {counts[-1]} turns.\n")
+
+
 def run(options):
-    rows, lines = [], []
     with ExitStack() as stack:
         contenders = {name: Contender(name, options, stack) for name in options.contenders}
-        for pattern in options.patterns:
-            by_size = [turns_of((pattern, size), contenders, options, lines) for size in options.sizes]
-            rows += rows_for(pattern, by_size, options)
-    print(table(["", "", *(f"{size >> 10}K" if size >= 1024 else str(size) for size in options.sizes)], rows))
-    print(f"\nA cache line took {spread_of(lines)} ns.")
+        cases = {case: turns_of(case, contenders, options) for case in product(options.patterns, options.sizes)}
+    least_ns, most_ns = options.line
+    for bounds in [(least_ns, options.far), (options.far, most_ns)] if options.far else [options.line]:
+        print_table(cases, *bounds, options)
