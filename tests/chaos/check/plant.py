@@ -605,6 +605,7 @@ PLANTS = dict(
     shapes=[(69, "a failed accumulate is applied twice", change(WRITE, dict(ok=False), flaws=SPOILED))],
     keepers=KEEPERS,
     overtaken=OVERTAKEN,
+    outrun=OVERTAKEN,
     rollbacks=[(59, "it waits in spite of proof", lambda record: record.truth.update(has_proof=True))],
     plain=[(46, "a restore goes back", restore_older)],
     python=[

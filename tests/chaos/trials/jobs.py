@@ -487,6 +487,39 @@ def rollbacks(folder, seed):
     overtake(folder, seed, roll_back)
 
 
+def outrun(folder: str, seed: int) -> None:
+    """Two machines go on without the third, and crash at their first save, just as its cut heals. Their launchers see
+    that. A pause has kept the third from giving them up."""
+    flags = [["--keep-going"], ["--restart", 100]][seed % 2]
+    with Job(folder, seed, 3, 1 + seed // 2 % 2, flags, [f"{CLIENTS}/rank", 2, 0]) as job:
+        minority, *majority = job.random.sample(range(3), 3)
+        job.goes_on()
+        behind = job.ranks(minority)
+        job.truth.update(overtaken=list(behind.values()), has_proof=True)
+        ahead = {pid: name for host in majority for pid, name in job.ranks(host).items()}
+
+        def overtake_and_heal() -> None:
+            time.sleep(3)
+            since = now()
+            time.sleep(job.random.uniform(0, 3))
+            job.later(lambda: job.pause(list(behind), job.random.uniform(1, 6), lives=list(behind.values())))
+            job.truth["stuck"] = not wait_for(
+                lambda: any(job.last_step(f"{folder}/{name}") > since for name in ahead.values()), 45, 0.01
+            )
+            job.kill(ahead)
+            job.netlab("heal")
+
+        cut = dict(kind="cut", side=[minority], way="both", above=0)
+        job.fault(0, lambda: job.netlab("cut", minority), overtake_and_heal, **cut)
+        time.sleep(3)
+        for host in majority:
+            if job.launchers[host].poll() is not None:
+                job.launch(host)
+        wait_for(lambda: not behind.keys() & job.ranks(minority).keys(), 30)
+        time.sleep(5)
+        job.truth["left"] = [name for host in job.launchers for name in job.ranks(host).values()]
+
+
 def short_jobs(lab, lane, seed):
     """Half of them have no launcher, and so perhaps nobody to prove an exit."""
     dice = random.Random(seed * 10 + lane)
@@ -704,4 +737,4 @@ def distributed(folder, seed):
 
 TRIALS = [replace, shrink, sick, sealed, adapters, joins, leavers, flaps, torch, distributed, exits, sequels, repeats]
 TRIALS += [keepers, plain, proofs, overtaken, rollbacks, few_ports, dense, dense_shrink, dense_proofs, flurries]
-TRIALS += [carriers, alike, torch_spares, speakers]
+TRIALS += [carriers, alike, torch_spares, speakers, outrun]
