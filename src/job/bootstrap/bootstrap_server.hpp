@@ -10,14 +10,16 @@
 #include "base/log.hpp"
 #include "job/bootstrap/join_wait.hpp"
 #include "job/bootstrap/mailbox.hpp"
-#include "job/bootstrap/registry.hpp"
+#include "job/bootstrap/root_proxy.hpp"
 
 namespace sennit::bootstrap {
 
 /// Serves from a thread of its own for as long as it exists.
 class BootstrapServer {
  public:
-  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, JobName name);
+  /// A contact point is given `proxy`, and then asks the job's own server for the spares of its machine.
+  BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size, JobName name,
+                  const std::optional<RootProxy::Options>& proxy = {});
   ~BootstrapServer();
 
   Address address() const { return address_; }
@@ -29,6 +31,8 @@ class BootstrapServer {
   void serve();
   void reopen();
   void take_turn();
+  void ask_root();
+  void take_request(const TransferResult& transfer);
   void send(const std::vector<Registry::Reply>& replies);
 
   /// The server's own domain. In the application's, its sleeping thread would slow every message down.
@@ -37,7 +41,9 @@ class BootstrapServer {
   std::optional<Mailbox> mailbox_;
   const Address address_ = mailbox_->address();
   Registry registry_;
-  int receives_ = 0;  ///< How many receives for requests are posted, or have yet to be looked at.
+  std::optional<RootProxy> proxy_;
+  bool awaits_answer_ = false;  ///< Whether the receive for the root's answers is posted.
+  int receives_ = 0;            ///< How many receives for requests are posted, or have yet to be looked at.
   /// How many more answers may fail to arrive before the server answers none but the senders of requests. An endpoint
   /// keeps a little for good for each address that it has tried.
   std::size_t misses_left_;

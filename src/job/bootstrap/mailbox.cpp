@@ -98,6 +98,10 @@ void Mailbox::finish_sending(Time deadline) {
   while (sending() && now() < deadline) next(deadline);
 }
 
+void Mailbox::finish_answering(Time deadline) {
+  while (!answers_owed_.empty() && sending() && now() < deadline) next(deadline);
+}
+
 void Mailbox::post_waiting() {
   while (!waiting_.empty()) {
     const std::uint32_t label = ++next_label_;

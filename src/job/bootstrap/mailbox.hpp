@@ -61,6 +61,8 @@ class Mailbox {
   std::optional<TransferResult> next(Time deadline);
   /// Waits until every send has ended or the deadline has passed, and discards the results meanwhile.
   void finish_sending(Time deadline);
+  /// The same for the answers alone.
+  void finish_answering(Time deadline);
   /// Makes a waiting `next` return. It may be called from any thread.
   void interrupt() { queue_.interrupt(); }
 

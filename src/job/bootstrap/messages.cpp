@@ -164,7 +164,7 @@ std::optional<Answer> decode_refusal(ConstBytes in) {
 
 std::optional<Answer> decode_notice(ConstBytes in) {
   Notice notice;
-  if (!take(in, notice.reason) || notice.reason > Notice::Reason::other_job) return std::nullopt;
+  if (!take(in, notice.reason) || notice.reason > Notice::Reason::no_root) return std::nullopt;
   if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
   return notice;
 }
@@ -193,6 +193,7 @@ Message encode(const Request& request) {
   put(out, kVersion, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape);
   if (request.kind == Request::Kind::refresh) put(out, request.question);
   if (request.kind == Request::Kind::announce) put(out, request.ending);
+  if (request.kind == Request::Kind::inquire) put(out, request.root);
   put_ips(out, request.adapters);
   for (const Member& member : request.members) put(out, member);
   return out;
@@ -211,6 +212,7 @@ std::optional<Request> decode_request(ConstBytes bytes) {
   if (!take(bytes, version, request.kind, request.epoch, request.job, request.name, request.reply_to, request.shape))
     return std::nullopt;
   if (request.kind == Request::Kind::refresh && !take(bytes, request.question)) return std::nullopt;
+  if (request.kind == Request::Kind::inquire && !take(bytes, request.root)) return std::nullopt;
   if (request.kind == Request::Kind::announce && !(take(bytes, request.ending) && is_valid(request.ending)))
     return std::nullopt;
   if (version != kVersion || request.kind > Request::Kind::failed || !take_ips(bytes, request.adapters))

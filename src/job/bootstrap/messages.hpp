@@ -2,6 +2,7 @@
 // the job's key can send one. Decoding trusts nothing all the same, and does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -32,6 +33,11 @@ using JobId = std::uint64_t;
 
 /// How often a process that waits for an answer repeats its request.
 inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
+/// For how long an inquiry that is not repeated is still answered.
+inline constexpr Duration kInquiryLifetime = 2 * kRepeatPeriod;
+/// How soon an inquiry is first repeated, or again after a failure. The gap doubles for as long as they are delivered.
+inline constexpr Duration kShortestInquiryGap = std::chrono::milliseconds(100);
+constexpr Duration next_inquiry_gap(Duration last) { return std::clamp(2 * last, kShortestInquiryGap, kRepeatPeriod); }
 
 /// A hash of the job's name. Processes join the same job only if theirs are equal.
 using JobName = std::uint64_t;
@@ -99,6 +105,7 @@ struct Request {
   std::uint64_t question = 0;   ///< A number that the answer to `refresh` repeats.
   membership::Shape shape{};    ///< How the members that arrive want the job to begin.
   membership::Ending ending{};  ///< In an `announce` without members, how the job has ended.
+  Address root{};  ///< In an `inquire`, the server that a contact point is to ask in turn: see `RootProxy`.
 
   bool operator==(const Request&) const = default;
 };
@@ -136,6 +143,7 @@ struct Notice {
     admitted,   ///< They will get the address table.
     running,    ///< A job that survives failures is running, and they can only be its replacements.
     other_job,  ///< The server belongs to another job, or to one in which their ranks have ended.
+    no_root,    ///< A `RootProxy` is asking the job's own server for them, which does not answer.
   };
 
   Reason reason = Reason::admitted;

@@ -74,7 +74,7 @@ std::vector<Registry::Reply> Registry::take_announcement(const Request& request,
   announced_ = {request.epoch, request.members, job_};
   ending_ = request.ending;
   for (const auto& [rank, asker] : std::exchange(inquirers_, {})) {
-    const bool still_asks = now - asker.asked_at <= 2 * kRepeatPeriod && request.epoch >= asker.first_view;
+    const bool still_asks = now - asker.asked_at <= kInquiryLifetime && request.epoch >= asker.first_view;
     if (still_asks && (asker.job == 0 || asker.job == job_)) replies.push_back({asker.address, referral()});
   }
   return replies;
@@ -104,7 +104,8 @@ std::vector<Registry::Reply> Registry::take_inquiry(const Request& request, Time
   const bool is_new = !inquirers_.contains(rank) || inquirers_.at(rank).address != request.reply_to;
   inquirers_.insert_or_assign(rank, Inquirer{request.reply_to, request.job, request.epoch, now});
   const bool is_spare = request.shape.first_size != 0 && rank >= request.shape.first_size;
-  if (is_new && is_spare && request.job == 0) return {{request.reply_to, Notice{Reason::admitted, request.members}}};
+  if (is_new && is_spare && request.job == 0 && request.root == Address{})
+    return {{request.reply_to, Notice{Reason::admitted, request.members}}};
   return {};
 }
 

@@ -33,6 +33,7 @@ class Registry {
   bool started() const { return arrived_ == founders(); }
   /// Whether some ranks have arrived and others have not.
   bool waiting() const { return arrived_ != 0 && !started(); }
+  bool has_announcement() const { return announced_.has_value(); }
   /// The ranks that have not arrived, as text such as "ranks 1, 3-5".
   std::string missing_ranks() const;
 

@@ -11,7 +11,7 @@ namespace {
 
 using membership::Membership;
 
-// How often the job calls for a replacement, and how soon that first repeats its inquiry.
+// How often the job calls for a replacement.
 constexpr Duration kRoundGap = std::chrono::milliseconds(100);
 // A contact point answers as soon as it can. So a replacement inquires again only in case that has restarted, or all
 // the members that it named are gone.
@@ -30,6 +30,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
       membership_(membership),
       root_(options.root),
       local_{mailbox.address().ip, root_.port},
+      is_root_elsewhere_(root_.ip != Address{}.ip && !is_this_machine(root_)),
       slots_(options.slots),
       name_(options.name),
       shape_(options.shape),
@@ -44,7 +45,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
 
 void ContactPoints::take(const TransferResult& transfer) {
   if (transfer.sent(kRequestTag)) busy_.erase(busy_.find(*transfer.peer));
-  if (transfer.sent(kRequestTag) && !transfer.status.ok()) inquiry_gap_ = kRoundGap;
+  if (transfer.sent(kRequestTag) && !transfer.status.ok()) inquiry_gap_ = kShortestInquiryGap;
   // The process that had the contact point is gone, and the job may be calling there.
   const bool lost_local = transfer.sent(kRequestTag) && transfer.peer == local_ && !transfer.status.ok();
   if (lost_local && membership_.standing() == Membership::Standing::candidate && !is_this_machine(root_)) try_to_open();
@@ -54,9 +55,31 @@ void ContactPoints::take(const TransferResult& transfer) {
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
   if (!answer) return;
-  has_met_root_ |= std::holds_alternative<bootstrap::Notice>(*answer) && transfer.sender == root_;
+  if (const auto* notice = std::get_if<bootstrap::Notice>(&*answer)) take_notice(*notice, transfer.sender);
   if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
-  if (const auto* referral = std::get_if<Rejoined>(&*answer)) referred_ |= follow(*referral);
+  if (const auto* referral = std::get_if<Rejoined>(&*answer)) {
+    const bool had_proxy = wants_proxy();
+    referred_ |= follow(*referral);
+    if (had_proxy && referred_) last_inquiry_ = now();  // These members have a round's time, before the root is asked.
+  }
+}
+
+bool ContactPoints::wants_proxy() const {
+  return inquires_at_root_ && job_ == 0 && is_root_elsewhere_ && shape_.first_size != 0 &&
+         membership_.self().slot >= shape_.first_size;
+}
+
+void ContactPoints::take_notice(const bootstrap::Notice& notice, const Address& sender) {
+  using enum bootstrap::Notice::Reason;
+  has_met_root_ |= sender == root_;
+  if (sender != local_ || !wants_proxy()) return;
+  if (notice.reason == other_job) {
+    if (std::exchange(asks_root_itself_at_, Time{}) != Time{}) last_inquiry_ = {};
+    return;
+  }
+  asks_root_itself_at_ = kNever;
+  root_answers_ = notice.reason == admitted;
+  has_met_root_ |= root_answers_;
 }
 
 bool ContactPoints::follow(const Rejoined& referral) {
@@ -117,10 +140,14 @@ Time ContactPoints::run(Time now) {
     const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : inquiry_gap_);
     if (now < due) return due;
     last_inquiry_ = now;
-    inquiry_gap_ = std::clamp(2 * inquiry_gap_, kRoundGap, kInformedRoundGap);
+    inquiry_gap_ = next_inquiry_gap(inquiry_gap_);
     inquire(local_);
+    // The process that has the contact point may be paused, or the port may be something else's.
+    if (wants_proxy()) asks_root_itself_at_ = std::min(asks_root_itself_at_, now + kRepeatPeriod);
+    const bool has_proxy = wants_proxy() && now < asks_root_itself_at_;
     // Thousands of spares may wait all night, and their sponsors tell them all that the root could.
-    if (inquires_at_root_ && membership_.seeks_sponsor() && root_ != local_ && root_.ip != Address{}.ip) inquire(root_);
+    if (inquires_at_root_ && !has_proxy && membership_.seeks_sponsor() && root_ != local_ && root_.ip != Address{}.ip)
+      inquire(root_);
     return now + inquiry_gap_;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;
@@ -182,7 +209,7 @@ bool ContactPoints::calls_for_replacements() const {
 }
 
 void ContactPoints::try_to_open() try {
-  if (!server_) server_.emplace(fabric_, local_, slots_, name_);
+  if (!server_) server_.emplace(fabric_, local_, slots_, name_, RootProxy::Options{root_, slots_, name_, shape_});
 } catch (const Error&) {
   return;  // Another process of this machine has it.
 }
@@ -219,7 +246,8 @@ void ContactPoints::inquire(const Address& at) {
             .job = job_,
             .name = name_,
             .reply_to = mailbox_.address(),
-            .shape = shape_});
+            .shape = shape_,
+            .root = at == local_ && wants_proxy() ? root_ : Address{}});
 }
 
 // Members from all round the ring, so that some outlive the loss of a machine.

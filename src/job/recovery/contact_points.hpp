@@ -7,6 +7,7 @@
 // and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
 // An elastic job does so for as long as nobody else has that slot, since the machine may be lent again.
 // Once it has lost its first machine, it also calls at whichever has the root's name.
+// A spare that knows of no job yet asks only its own machine, whose contact point asks the first for all of them.
 // An inquiry that comes before the announcement is answered when that comes, and so need not be repeated often.
 //
 // A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
@@ -81,6 +82,9 @@ class ContactPoints {
   bool has_root_machine() const;
   void watch_root();
   void root_failed(Errc reason);
+  /// Whether this is a spare that would leave it to its machine's contact point to ask the root.
+  bool wants_proxy() const;
+  void take_notice(const bootstrap::Notice& notice, const Address& sender);
   void inquire(const Address& at);
   bootstrap::Request announcement() const;
   void announce(const Address& at) { send(at, announcement()); }
@@ -90,6 +94,7 @@ class ContactPoints {
   bootstrap::Mailbox& mailbox_;
   membership::Membership& membership_;
   const Address root_, local_;
+  const bool is_root_elsewhere_;
   const std::uint32_t slots_;
   const bootstrap::JobName name_;
   const membership::Shape shape_;
@@ -107,6 +112,7 @@ class ContactPoints {
   bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
   Time next_round_{}, next_lookup_{}, last_inquiry_{};
   Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
+  Time asks_root_itself_at_ = kNever;  ///< From when a spare does so, unless the contact point answers it.
   Time next_call_for_proof_ = kNever;
   bool has_met_root_ = false, root_answers_ = false;
   Time next_pulse_{};

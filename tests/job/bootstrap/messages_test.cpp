@@ -18,6 +18,8 @@ TEST(Messages, SurviveTheRoundTrip) {
                         kMember.rank_address.address};
   EXPECT_EQ(decode_request(encode(largest)), largest);
   EXPECT_LE(encode(largest).size(), Request::kMaxBytes);
+  const Request inquiry{.kind = Request::Kind::inquire, .root = Address::ipv4(1, 2)};
+  EXPECT_EQ(decode_request(encode(inquiry)), inquiry);
   const Request question{.kind = Request::Kind::refresh, .question = 8};
   EXPECT_EQ(decode_request(encode(question)), question);
   EXPECT_EQ(decode_answer(encode(Rejoined{.question = 8})), Answer(Rejoined{.question = 8}));

@@ -115,6 +115,21 @@ static const sennit::test::Scenarios kTable{
       has 2 'has finished'
     )sh"},
 
+    // Both spares are on host 2. The first has its contact point, and is paused or killed before the job begins.
+    {.name = "spare_waits_for_lost_contact_point", .cases = {"STOP", "KILL"}, .script = R"sh(
+      lab 3
+      start() {  # HOST RANK
+        netlab on $1 "$sennit" run -n 4 --start-with 2 --nodes 4 --node-rank $2 --root h0:7000 --begin -- \
+          "$python" "$here/spares.py" >>"$log" 2>&1 &
+      }
+      has_contact_point() { netlab on 2 grep -q ':1B58 ' /proc/net/udp; }
+      start 2 2; control within 30 has_contact_point
+      start 2 3; control await 30 1 '^pid 3'
+      control netlab on 2 kill -$1 $(pid_of 2)
+      touch grow; start 0 0; start 1 1
+      must await 40 3 'of 3 goes on'
+    )sh"},
+
     // The spare is away from before the job starts until it has finished.
     {.name = "spare_without_view_fails_finished_job", .cases = {"pause", "cut"}, .script = "limit=40" + kAbsentSpare},
     {.name = "cut_off_spare_waits_out_join",
