@@ -104,5 +104,14 @@ TEST(BusiestPort, AgreesWithTheTrafficOfARun) {
   EXPECT_NEAR(busiest_port_bytes(options, hosts) / seen, 1, 0.02);
 }
 
+TEST(BusiestPort, TheRanksSharesGiveTheSameSum) {
+  const Options options{.steps = 53, .warmup_steps = 2};
+  const std::vector<int> hosts = {0, 1, 0, 2, 1, 0, 0, 3, 3};
+  std::vector<std::uint64_t> busiest(options.steps);
+  for (int rank = 0; rank < std::ssize(hosts); ++rank)
+    std::ranges::transform(busiest, share_of_port_bytes(options, hosts, rank), busiest.begin(), std::ranges::max);
+  EXPECT_EQ(std::reduce(busiest.begin(), busiest.end()), busiest_port_bytes(options, hosts));
+}
+
 }  // namespace
 }  // namespace sennit::night

@@ -1,7 +1,5 @@
 // `sennit night`: one rank of the imaging night.
 #include "command.hpp"
-#include "machines.hpp"
-#include "night/busiest_port.hpp"
 #include "night/process/program.hpp"
 #include "processor.hpp"
 #include "survival.hpp"
@@ -17,9 +15,6 @@ int run(const night::Program& program) {
   night::Checkpoint start;
   night::Report report = survive ? run_surviving(program, library) : run_timed(program, library, start);
   report.cipher = night::CipherInUse{wire::describe_cipher(library.job().settings()), describe_processor()};
-  if (report.place.rank == 0) {
-    report.busiest_port_bytes = night::busiest_port_bytes(report.options, machine_of_each_rank(library.job()));
-  }
   return program.print(report);
 }
 

@@ -1,7 +1,10 @@
 // Records are merged within each machine first, so what rank 0 takes in grows with the machines and not the ranks.
 #include "timed_run.hpp"
 
+#include <numeric>
+
 #include "machines.hpp"
+#include "night/busiest_port.hpp"
 #include "night/timeline/clock_offset.hpp"
 #include "night/timeline/core_watch.hpp"
 
@@ -82,10 +85,7 @@ night::Timeline put_together(SennitLibrary& library, const Layout& layout, const
   return timeline;
 }
 
-}  // namespace
-
-night::Report run_timed(const night::Program& program, SennitLibrary& library, night::Checkpoint& checkpoint) {
-  if (!program.wants_timeline()) return program.run("Sennit", library, checkpoint);
+night::Report run_with_timeline(const night::Program& program, SennitLibrary& library, night::Checkpoint& checkpoint) {
   const Layout layout(library.job());
   std::optional<night::CoreWatch> watch;
   if (layout.leads) watch.emplace();
@@ -95,6 +95,25 @@ night::Report run_timed(const night::Program& program, SennitLibrary& library, n
   report.timeline =
       put_together(library, layout, *report.record, watch ? watch->stop() : night::Meter<night::kCoreUses>());
   report.timeline->first_step = first_step;
+  return report;
+}
+
+/// Only rank 0's result is whole.
+std::uint64_t find_busiest_port_bytes(Job& job, const night::Options& options) {
+  const std::vector<int> machines = machine_of_each_rank(job);
+  if (std::ranges::max(machines) == 0) return 0;
+  std::vector<std::uint64_t> bytes = night::share_of_port_bytes(options, machines, job.rank());
+  job.world().reduce(std::span(bytes), std::span(bytes), 0, ReduceOp::max);
+  return std::reduce(bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+night::Report run_timed(const night::Program& program, SennitLibrary& library, night::Checkpoint& checkpoint) {
+  night::Report report = program.wants_timeline() ? run_with_timeline(program, library, checkpoint)
+                                                  : program.run("Sennit", library, checkpoint);
+  const std::uint64_t port_bytes = find_busiest_port_bytes(library.job(), report.options);
+  if (report.place.rank == 0) report.busiest_port_bytes = port_bytes;
   return report;
 }
 
