@@ -103,8 +103,7 @@ void Membership::announce_notice(std::uint32_t epoch) {
 }
 
 std::optional<SlotSet> Membership::staying_after_notice() const {
-  if ((news_.noticed & team_).empty() || !news_.suspicions.suspected().empty() ||
-      view_->vacancies_with(self_.slot).empty())
+  if ((news_.noticed & team_).empty() || !news_.suspicions.suspected().empty() || first_vacancy_ == kNoSlot)
     return std::nullopt;
   return team_ - news_.noticed;
 }
@@ -128,12 +127,7 @@ std::size_t Membership::spares() const {
 }
 
 Slot Membership::failed_slot() const {
-  if (view_ && !view_->vacant.empty()) return view_->vacant.front();
-  if (const Team* team = view_ ? view_->roster.team_of(self_.slot) : nullptr) {
-    for (const Seat& seat : view_->roster.seats_of(*team)) {
-      if (seat.is_vacant != 0) return seat.slot;
-    }
-  }
+  if (first_vacancy_ != kNoSlot) return first_vacancy_;
   const Slot exited = news_.suspicions.exited().lowest_in(team_);
   return exited == kNoSlot ? reported_failure_ : exited;
 }
@@ -300,6 +294,8 @@ void Membership::take_place_in_team() {
   team_ = team != nullptr ? view_->roster.slots_of(*team) : members_;
   epoch_ = team != nullptr ? team->epoch : view_->epoch;
   is_halted_ = team != nullptr ? team->is_halted != 0 : view_->phase == Phase::halted;
+  const std::vector<Slot> vacancies = view_->vacancies_with(self_.slot);
+  first_vacancy_ = vacancies.empty() ? kNoSlot : vacancies.front();
 }
 
 // A spare's sponsor may be the very member that it is to replace.

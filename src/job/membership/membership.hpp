@@ -246,6 +246,7 @@ class Membership {
   SlotSet team_;
   std::uint32_t epoch_ = 0;
   bool is_halted_ = false;
+  Slot first_vacancy_ = kNoSlot;  ///< Every report names it, and finding it takes a pass through all seats.
   /// The `News::spares` of the views before this one, oldest first, and until when each is expected to report anew.
   std::vector<std::pair<Time, SlotSet>> earlier_spares_;
   /// The member whose failure was given to `revoke` in this epoch, by this process or another.

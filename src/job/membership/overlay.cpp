@@ -33,13 +33,14 @@ std::vector<std::uint32_t> arrange(std::span<const Member> members) {
     if (members[runs[i].begin].shares_machine(members[runs[i - 1].begin])) runs[i].lowest = runs[i - 1].lowest;
   }
   std::ranges::stable_sort(runs, {}, &Run::lowest);
-  std::vector<std::uint32_t> table(2 * members.size() + 2);
-  const std::span order = std::span(table).subspan(1), starts = order.subspan(members.size());
+  std::vector<std::uint32_t> table(3 * members.size() + 2);
+  const std::span order = std::span(table).subspan(1), positions = order.subspan(members.size()),
+                  starts = positions.subspan(members.size());
   std::uint32_t& machines = table.front();
   std::uint32_t position = 0;
   for (const Run& run : runs) {
     if (run.begin == run.lowest) starts[machines++] = position;
-    for (std::uint32_t rank = run.begin; rank < run.end; ++rank) order[position++] = rank;
+    for (std::uint32_t rank = run.begin; rank < run.end; ++rank) order[positions[rank] = position++] = rank;
   }
   starts[machines] = position;
   return table;
@@ -50,18 +51,14 @@ std::vector<std::uint32_t> arrange(std::span<const Member> members) {
 Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix, TableStore* store)
     : view_(std::move(view)), radix_(radix) {
   const Table<Member>& members = view_->members;
-  table_ = Table<std::uint32_t>::find_or_make(store, table_name("overlay", members.name()), 2 * members.size() + 2,
+  table_ = Table<std::uint32_t>::find_or_make(store, table_name("overlay", members.name()), 3 * members.size() + 2,
                                               [&] { return arrange(members); });
   order_ = std::span(table_).subspan(1, members.size());
-  starts_ = std::span(table_).subspan(1 + members.size(), table_.front() + 1);
+  positions_ = std::span(table_).subspan(1 + members.size(), members.size());
+  starts_ = std::span(table_).subspan(1 + 2 * members.size(), table_.front() + 1);
   position_ = position_of(self);
   machine_ = machine_at(position_);
   local_ = slots_on(machine_);
-}
-
-std::size_t Overlay::position_of(Slot slot) const {
-  const std::size_t rank = view_->position_of(slot);
-  return order_[rank] == rank ? rank : std::ranges::find(order_, rank) - order_.begin();
 }
 
 std::size_t Overlay::machine_at(std::size_t position) const {

@@ -48,7 +48,7 @@ class Overlay {
 
  private:
   const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
-  std::size_t position_of(Slot slot) const;
+  std::size_t position_of(Slot slot) const { return positions_[view_->position_of(slot)]; }
   std::size_t machine_at(std::size_t position) const;
   SlotSet slots_on(std::size_t machine) const;
   const Member* first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const;
@@ -57,11 +57,12 @@ class Overlay {
   std::shared_ptr<const View> view_;
   std::uint32_t radix_;
   SlotSet local_;
-  Table<std::uint32_t> table_;  ///< The number of machines, and then the next two.
+  Table<std::uint32_t> table_;  ///< The number of machines, and then the next three.
   /// The rank at each position, with each machine's ranks together. Machines are in the order of their lowest ranks.
   std::span<const std::uint32_t> order_;
-  std::span<const std::uint32_t> starts_;   ///< The first position of each machine, and the end of the last.
-  std::size_t machine_ = 0, position_ = 0;  ///< The index of this member's machine, and this member's position.
+  std::span<const std::uint32_t> positions_;  ///< The position of each rank.
+  std::span<const std::uint32_t> starts_;     ///< The first position of each machine, and the end of the last.
+  std::size_t machine_ = 0, position_ = 0;    ///< The index of this member's machine, and this member's position.
 };
 
 }  // namespace sennit::membership

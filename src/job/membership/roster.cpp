@@ -28,7 +28,7 @@ std::uint64_t hash_of(const Team& team) {
   return hash_of_words(team.number, team.epoch, team.places, team.berth << 1 | team.is_halted);
 }
 
-Roster Roster::found(Shape shape) {
+Roster Roster::found(Shape shape, TableStore* store) {
   if (shape.first_size == 0) return {};
   const std::uint32_t each = shape.team_size != 0 ? shape.team_size : shape.first_size;
   std::vector<Team> teams;
@@ -38,7 +38,7 @@ Roster Roster::found(Shape shape) {
     seats.push_back({slot / each, teams.back().places++, slot});
   }
   const auto made = static_cast<std::uint32_t>(teams.size());
-  return {shape.team_size, made, made, std::move(teams), std::move(seats)};
+  return {shape.team_size, made, made, Table(std::move(teams)).kept_in(store), Table(std::move(seats)).kept_in(store)};
 }
 
 bool Roster::is_valid(const SlotSet& members) const {

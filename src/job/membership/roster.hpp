@@ -47,7 +47,7 @@ std::uint64_t hash_of(const Team& team);
 
 /// In messages, a team goes by the slot of any of its members.
 struct Roster {
-  static Roster found(Shape shape);
+  static Roster found(Shape shape, TableStore* store = nullptr);
 
   bool empty() const { return teams.empty(); }
   /// Whether it keeps the invariants, and seats exactly these members.

@@ -90,11 +90,13 @@ std::uint64_t hash_of(const Member& member) {
   return mix(hash);
 }
 
-View View::found(Table<Member> members, Shape shape) {
+View View::found(const Table<Member>& members, Shape shape, TableStore* store) {
   std::uint64_t job = 0;
   for (const Member& member : members) job = mix(job + (std::uint64_t{member.monitor.port} << 16) + member.incarnation);
-  return {
-      .job = job | 1, .members = std::move(members), .checkpoints = SavedNames::none(), .roster = Roster::found(shape)};
+  return {.job = job | 1,
+          .members = members.kept_in(store),
+          .checkpoints = SavedNames::none(),
+          .roster = Roster::found(shape, store)};
 }
 
 bool View::allows(const Change& change) const {

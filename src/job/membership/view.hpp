@@ -65,7 +65,7 @@ constexpr std::size_t most_replaced(std::size_t job_size) { return 1024 + job_si
 
 struct View {
   /// The first view of a job. `members` is in the order of slots, from 0.
-  static View found(Table<Member> members, Shape shape = {});
+  static View found(const Table<Member>& members, Shape shape = {}, TableStore* store = nullptr);
 
   /// Whether the change is one that could follow this view. No other may be applied.
   bool allows(const Change& change) const;

@@ -27,6 +27,11 @@ bool EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
   return is_new;
 }
 
+bool EpochEndpoints::is_prepared(std::uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  return endpoint_epoch_ >= epoch && control_epoch_ == endpoint_epoch_;
+}
+
 void EpochEndpoints::enter(std::uint32_t epoch) {
   const std::scoped_lock lock(mutex_);
   if (!endpoint_ || !peers_ || endpoint_epoch_ != epoch || control_epoch_ != epoch) {

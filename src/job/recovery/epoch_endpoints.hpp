@@ -18,6 +18,8 @@ class EpochEndpoints {
   /// throws `Error`, the earlier epochs have ended all the same, and it may be called again. Returns whether it has
   /// ended any.
   bool prepare(std::uint32_t epoch, Status reason);
+  /// Whether `prepare` has nothing left to do for this epoch.
+  bool is_prepared(std::uint32_t epoch);
   /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps its present
   /// endpoints, whose errors then tell the application so.
   void enter(std::uint32_t epoch);

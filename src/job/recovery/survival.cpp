@@ -54,7 +54,7 @@ View first_view(const std::vector<RankAddress>& rank_addresses, JobState& job) {
     }
     members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
   }
-  return View::found(Table(std::move(members)).kept_in(&job.tables), job.launch.shape);
+  return View::found(std::move(members), job.launch.shape, &job.tables);
 }
 
 std::vector<std::uint64_t> incarnations_lost(const View& view) {
@@ -341,7 +341,10 @@ void Survival::leave_untold() {
   throw NotNeeded();
 }
 
-bool Survival::prepare(std::uint32_t epoch) { return joined_ && endpoints_.prepare(epoch, revocation()); }
+// The monitor calls this in every turn of a recovery, and the failed rank's number takes a pass through all seats.
+bool Survival::prepare(std::uint32_t epoch) {
+  return joined_ && !endpoints_.is_prepared(epoch) && endpoints_.prepare(epoch, revocation());
+}
 
 Status Survival::revocation() {
   const auto failed_rank = [this](const Membership& membership) -> std::optional<int> {

@@ -61,6 +61,15 @@ TEST(Report, NamesItsLargeTablesWhichAMachineFindsWhileOneOfItsProcessesHoldsThe
   EXPECT_EQ(decode_report(names, 8000, &machines.of(1))->lack, Lack::view);
 }
 
+TEST(Report, ASpareFindsTheWholeFirstViewOnAFoundersMachine) {
+  sim::SimulatedTables machines;
+  const Report report{.view =
+                          View::found(fullest_report(8000, 8, 1).view->members, {.first_size = 8000}, &machines.of(0))};
+  const std::optional<Decoded> decoded = decode_report(encode(report, &machines.of(0)), 8500, &machines.of(0));
+  EXPECT_EQ(decoded->lack, Lack::nothing);
+  EXPECT_EQ(decoded->report, report);
+}
+
 TEST(Report, OneWhoseViewHasAMemberInAVacantSlotIsRefused) {
   Report report = fullest_report(3);
   report.view->vacant = {2};
