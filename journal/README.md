@@ -22,7 +22,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 ## Decisions of version 0.5
 
 - [full-size.md](full-size.md): the night of 65,536 ranks on real machines, and the night against tuned TCP with 64 ranks a machine.
-- [joining-spares.md](joining-spares.md): spares that ask the root through their machine, no extra patience with a silent machine, and a report that all ranks compute.
+- [joining-spares.md](joining-spares.md): spares that ask the root through their machine, the second of patience that stays, and what an elastic job of 65,536 ranks costs each of them.
 - [thousand-machines.md](thousand-machines.md): the night of 8,000 ranks through two faults, on the 500 machines that could be had; spares on every machine; and late exits.
 - [waiting-patches.md](waiting-patches.md): spares in a large join, bundles for shares of a few packets, and why they are not merged yet.
 - [large-gathers.md](large-gathers.md): a header for each sender, payload granted only where it can be kept, and a baseline of delay that a neighbour had spoilt.

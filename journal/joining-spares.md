@@ -41,7 +41,33 @@ The simulator's join is a model without contact points, so it cannot count this.
 - Machines with only spares find their sponsors among 32 announced members, so each of those may get a 32nd of them.
 - The founders of a machine that comes back to a running job, and restarted spares, still ask the root each for itself.
 
+## The review
+
+A model that had not written this tried it with real processes on four lab hosts and busy cores, once for each case. Each was a surviving night in which one rank is killed half way, so that a spare is needed.
+
+| in the join | result |
+|---|---|
+| Nothing happens, or 20% of the packets are lost. | Every case had `wrong` 0 and that one recovery. |
+| The root comes 12 s late. Two hosts have only spares, and come with the root, 10 s before it or 7 s after it. | The same. |
+| A host's founders are stopped for 4.5 s. They, or all its ranks, are killed and start again. | The same. |
+| The spare that has the contact point is killed. Rank 0 is killed and starts again. | The same. |
+| The root's host, or a host of spares, is cut off for 4.5 s. | The same. |
+
+**The simulator's large jobs have no spares,** and so no roster, and it does not count processor time. Reading the paths of an elastic job of 65,536 ranks found three costs that it could not show. The times are of one run of the functions alone, on a Xeon.
+
+| cost | before | now |
+|---|---|---|
+| Every report went through all seats, to name a failed rank. News of spares can make 50,000 reports a second on a machine of 256 ranks. | 80 µs a report | under 1 µs |
+| So did every turn of a monitor during a recovery. Once spares were members, finding a suspect's machine went through all members too. | 160 µs a turn, and 35 µs a machine | once an epoch, and 1 µs |
+| The first roster was not in the machine's shared tables. So a spare could not find it by its name, and had the whole view written out by a monitor. | 2.1 MB and 9 ms, for up to every spare | nothing |
+
+A recovery that replaces 3,328 ranks still costs each rank about 40 ms for the two views and its lists of ranks, which is 1.3 s at 32 ranks on a core.
+Every spare also still enlists at the first member's monitor, in a session of its own, so that a leaver can find its heirs. Nothing waits for that.
+
 ## The second of patience
+
+**This part is not in the library, but in [patience.patch](patches/patience.patch).** Every large night on real machines that gave nobody up had that second, so none shows that it can be spared. The tables below show more load at some waits for a core.
+And a recovery at 256 ranks on a machine misses the aim by more than the second. In this section, *now* means with the patch.
 
 [A refutation doubles the time until the next question](tables.md#the-time-until-a-write-off) for 68 s, since on overloaded machines each flooded question caused more. It protects no outage: those rest on the time for which a question must stand.
 `sennit sim recovery --silent --false-alarm-ms 2000` confirms the cost. There are three seeds in each cell, with 8 ranks on a machine.
