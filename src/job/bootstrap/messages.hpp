@@ -33,6 +33,11 @@ using JobId = std::uint64_t;
 
 /// How often a process that waits for an answer repeats its request.
 inline constexpr Duration kRepeatPeriod = std::chrono::seconds(2);
+/// How long the address table is given to come down the tree, before the server sends it to those who still ask. Every
+/// rank works through the whole table, and the server can send only a few large ones at a time.
+constexpr Duration time_for_table(std::size_t ranks) {
+  return std::max<Duration>(kRepeatPeriod, std::chrono::microseconds(250) * ranks);
+}
 /// For how long an inquiry that is not repeated is still answered.
 inline constexpr Duration kInquiryLifetime = 2 * kRepeatPeriod;
 /// How soon an inquiry is first repeated, or again after a failure. The gap doubles for as long as they are delivered.

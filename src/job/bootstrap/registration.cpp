@@ -78,6 +78,7 @@ AddressTable Registration::run(const JoinWait& wait) {
   arriving_ = {{self_.rank, self_}};
   relay_.reset();
   in_flight_.reset();
+  retry_at_ = {};
   if (auto address_table = work_until(now() + kPeerTimeout, wait)) return std::move(*address_table);
   heard_.reset();
   throw_unserved();
@@ -86,8 +87,9 @@ AddressTable Registration::run(const JoinWait& wait) {
 std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWait& wait) {
   while (now() < deadline) {
     collect_from_relay();
+    const Time retry_at = now() < retry_at_ ? retry_at_ : kNever;
     report();
-    const Time next_look = relay_ || now() < retry_at_ ? now() + kRelayPeriod : wait.next_check();
+    const Time next_look = std::min(relay_ ? now() + kRelayPeriod : wait.next_check(), retry_at);
     const auto transfer = mailbox_.next(std::min({deadline, next_look, next_repeat_}));
     if (!mailbox_.endpoint().is_open()) throw Error(Errc::out_of_resources, "cannot join the job: memory has run out");
     if (!transfer) {
@@ -172,7 +174,12 @@ void Registration::report_ended(Status status) {
   in_flight_.reset();
   if (status.ok()) return gone_since_.reset();
   repeat();
-  if (std::exchange(target_, job_.root) != job_.root) return;  // The relay has gone, so go to the server directly.
+  if (std::exchange(target_, job_.root) != job_.root) {
+    // The relay has gone, so go to the server directly. But it has most likely gone with the table, which is then on
+    // its way to all ranks of this machine, and of every other.
+    if (heard_ == Reason::admitted) retry_at_ = now() + time_for_table(job_.launch.founders()) - kRepeatPeriod;
+    return;
+  }
   retry_at_ = now() + kRetryPause;
   const std::string root = job_.root.to_string();
   if (status == Errc::version_mismatch)

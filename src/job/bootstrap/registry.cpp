@@ -239,7 +239,7 @@ std::optional<Reason> Registry::answer_late(const Request& request, const Member
   const Address to = member.rank_address.joining();
   if (member.fits(size()) && rank_addresses_[member.rank] == member.rank_address) {
     // If its table is late, a rank above it in the tree may have died. The lowest of a machine serves the others there.
-    const bool overdue = now - started_at_ >= kRepeatPeriod && replies.empty();
+    const bool overdue = now - started_at_ >= time_for_table(founders()) && replies.empty();
     if (!overdue && request.kind != Kind::give_up) return Reason::admitted;
     replies.push_back({to, table(request.kind != Kind::give_up && epoch_ == 0)});
     return std::nullopt;

@@ -167,6 +167,18 @@ TEST_F(RegistryTest, ARankThatRepeatsItsRequestGetsATableThatIsOverdueAndPassesI
   EXPECT_EQ(replies[0].answer, table(0, true, rank_addresses));
 }
 
+TEST(LargeRegistry, LeavesALongTableToTheTreeForLonger) {
+  constexpr Rank kRanks = 65536;
+  const auto member = [](Rank rank) {
+    return Member{rank, kRanks, {.address = Address::ipv4(rank + 1, 1), .joining_port = 2, .incarnation = rank + 1}};
+  };
+  Registry registry(kRanks, 0);
+  for (Rank rank = 0; rank < kRanks; ++rank) registry.handle({arrive, 0, {member(rank)}});
+  EXPECT_THAT(registry.handle({repeat, 0, {member(9)}}, Time{} + std::chrono::seconds(10)), IsEmpty());
+  const auto replies = registry.handle({repeat, 0, {member(9)}}, Time{} + std::chrono::seconds(20));
+  EXPECT_EQ(std::get<AddressTable>(replies.at(0).answer).rank_addresses.size(), kRanks);
+}
+
 TEST_F(RegistryTest, ARepeatedRequestDisplacesNoLaterProcess) {
   ask(arrive, 1);
   registry.handle({arrive, 0, {successor(1)}, 0, kName});

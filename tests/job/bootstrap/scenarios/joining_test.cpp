@@ -51,6 +51,23 @@ static const sennit::test::Scenarios kTable{
       holds "$packets" '<=' 70
     )sh"},
 
+    // A relay leaves as soon as it has the table, before its neighbours have. Here it is killed, so no table follows.
+    {.name = "ranks_of_large_job_stay_away_from_root", .script = R"sh(
+      lab 2
+      run() { netlab on $1 sennit run -n 65536 --nodes 8192 --node-rank $1 --root h0:7000 --keep-going -- "${@:2}"; }
+      packets_at_root() { netlab on 0 awk '/^Udp: [0-9]/ { print $2 }' /proc/net/snmp; }
+      run 0 sleep 100 &>>$log &
+      SENNIT_LOG=info run 1 sh -c 'if [ $SENNIT_JOB_RANK = 8 ]; then echo $$ >relay; else
+        until [ -e go ]; do sleep 0.1; done; fi; exec one_barrier' &>>$log &
+      control await 60 1 'other ranks to report.*rank 8 of'; touch go
+      control await 60 7 'other ranks to report.*rank \(9\|1.\) of'
+      control netlab on 1 kill -KILL $(<relay)
+      sleep 2; before=$(packets_at_root); sleep 6
+      holds $(($(packets_at_root) - before)) '<' 14
+      called() { (($(packets_at_root) - before >= 14)); }
+      must within 40 called
+    )sh"},
+
     // Joining between this version and 0.3 must say `version_mismatch`, in both directions.
     {.name = "join_hides_version_mismatch", .script = R"sh(
       "$python" "$here/older_version.py" serve 7000 &
