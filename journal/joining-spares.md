@@ -61,6 +61,10 @@ A model that had not written this tried it with real processes on four lab hosts
 | So did every turn of a monitor during a recovery. Once spares were members, finding a suspect's machine went through all members too. | 160 µs a turn, and 35 µs a machine | once an epoch, and 1 µs |
 | The first roster was not in the machine's shared tables. So a spare could not find it by its name, and had the whole view written out by a monitor. | 2.1 MB and 9 ms, for up to every spare | nothing |
 
+**The simulator's join repeats no request,** which hid a fourth, found by reading. A relay leaves as soon as it has the table, which is a second or more before its neighbours at 256 ranks on a machine. Each of them then turned to the root in a session of its own.
+From 2 s after the start the root answers every such request with the whole table, of over 1 MB, and takes no requests while it owes 16 MB. Both now leave the tree 0.25 ms for each rank, and 2 s at least, so nothing changes up to 8,000 ranks.
+That is 16 s at the target, about five times my estimate of what the tree needs, and it is also what a death within the tree now costs there. Electing a new relay would have bounded the sessions but not the tables.
+
 A recovery that replaces 3,328 ranks still costs each rank about 40 ms for the two views and its lists of ranks, which is 1.3 s at 32 ranks on a core.
 Every spare also still enlists at the first member's monitor, in a session of its own, so that a leaver can find its heirs. Nothing waits for that.
 

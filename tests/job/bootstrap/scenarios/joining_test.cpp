@@ -60,7 +60,7 @@ static const sennit::test::Scenarios kTable{
       SENNIT_LOG=info run 1 sh -c 'if [ $SENNIT_JOB_RANK = 8 ]; then echo $$ >relay; else
         until [ -e go ]; do sleep 0.1; done; fi; exec one_barrier' &>>$log &
       control await 60 1 'other ranks to report.*rank 8 of'; touch go
-      control await 60 7 'other ranks to report.*rank \(9\|1.\) of'
+      control await 60 7 'other ranks to report.*rank (9|1.) of'
       control netlab on 1 kill -KILL $(<relay)
       sleep 2; before=$(packets_at_root); sleep 6
       holds $(($(packets_at_root) - before)) '<' 14
