@@ -56,11 +56,14 @@ class Table {
 
   void time(const char* name, int words, int blocks, const std::function<void()>& call,
             const std::function<Word(Word)>& expected) {
+    // The first calls make connections, among ranks that may still share cores, so their pace must not set the count.
     int calls = 4;
-    double seconds = run(calls, call);
-    while (seconds < seconds_ / 8) seconds = run(calls *= 4, call);
-    calls = std::max(4, static_cast<int>(calls * seconds_ / seconds));
-    seconds = run(calls, call);
+    for (int warm_up = 0; warm_up < 2; ++warm_up) {
+      double took = run(calls, call);
+      while (took < seconds_ / 8) took = run(calls *= 4, call);
+      calls = std::max(4, static_cast<int>(calls * seconds_ / took));
+    }
+    const double seconds = run(calls, call);
     for (Word i = 0; i < Word{1} * words * blocks; ++i) {
       if (result_[i] != expected(i)) MPI_Abort(MPI_COMM_WORLD, 1);
     }
