@@ -172,13 +172,12 @@ class Mesh(Lab):
         time.sleep(seconds)
         self.cut([host], then, *second)
 
-    def narrow_and_cut(self, host: int) -> None:
+    def narrow_and_cut(self, host: int, first: str, second: str) -> None:
         """A cut of only large packets becomes a one-way cut of all, early or just before the deadline."""
-        pick = self.random.choice
-        seconds = self.random.uniform(*pick([(1, 7), (7, 8.4)]))
-        self.later(self.cut, [host], seconds + 0.2, pick(["both", "in", "out"]), 300)
+        seconds = self.random.uniform(*self.random.choice([(1, 7), (7, 8.4)]))
+        self.later(self.cut, [host], seconds + 0.2, first, 300)
         time.sleep(seconds)
-        self.cut([host], 14 - seconds, pick(["in", "out"]))
+        self.cut([host], 14 - seconds, second)
 
     def strike(self, nodes):
         """One fault of any kind, which may overlap others. A process suffers one at a time."""
@@ -370,7 +369,20 @@ def narrows(folder: str, seed: int) -> None:
     nodes, per_host = [(8, 2), (20, 18)][seed % 2]
     with Mesh(folder, seed, ("node",) * nodes, per_host=per_host, loss=[0, 1, 5][seed % 3]) as mesh:
         for _ in until(75):
-            mesh.narrow_and_cut(mesh.random.randrange(nodes) // per_host)
+            ways = mesh.random.choice(["both", "in", "out"]), mesh.random.choice(["in", "out"])
+            mesh.narrow_and_cut(mesh.random.randrange(nodes) // per_host, *ways)
+            mesh.settle()
+            time.sleep(3.1)
+
+
+def dozes(folder: str, seed: int) -> None:
+    """A host gets no large packets, and then none. Its nodes are paused early in that, so their errors come last."""
+    with Mesh(folder, seed, paces=["busy"] * 8) as mesh:
+        for _ in until(45):
+            host = mesh.random.randrange(4)
+            mesh.later(mesh.narrow_and_cut, host, "in", "in")
+            time.sleep(1.5)
+            mesh.stop([2 * host, 2 * host + 1], mesh.random.uniform(2, 5.2))
             mesh.settle()
             time.sleep(3.1)
 
@@ -671,6 +683,7 @@ TRIALS = [
     short,
     absences,
     narrows,
+    dozes,
     lossy,
     holes,
     idle,
