@@ -16,7 +16,7 @@ The first version renewed only the groups, and returned at any restart. A tester
 and a cut of the server's machine made all ranks give up their copies. So `recover` now ends the endpoint's epoch on every rank, by the failure of a group that serves nothing else, and outwaits a silent server.
 
 Programs now have one loop, and the collectives one rule for errors. Two mechanisms remain below it. An old loop on `refresh` at first waited for ever if a rank gave up and lived on.
-It now recovers, but only if a call of its own has failed so, it has moved no message for half the peer timeout, and that rank still answers. A program that polls while it works meets none of that.
+It now recovers, but only if a call of its own has failed so, it has moved no message for half the peer timeout, and that rank still answers. A program that polls while it works meets none of that. That guess was later [replaced by an error](short-manual.md#a-loop-on-refresh).
 
 A region that is closed on purpose still gives `bad_key` in such a job, since programs rely on that. One that an exception closes gives `revoked`. A rank that leaves by `return 1` while its region is read still gives `bad_key`;
 the reader can call `recover` for that too.

@@ -570,3 +570,7 @@ With a `sleep` between two commands, that cut lasted up to 6.6 s on busy cores, 
 That scenario and `dead_peers_starve_on_busy_core` repeat their trial until the bug shows, up to three and four times. The latter showed it in 5 of 7 trials.
 
 The other 88 expected failures each showed their bugs in one run on three busy cores.
+
+## The loop on `refresh`
+
+`loop_on_refresh_is_refused` replaces `refresh_outwaits_live_rank` and `refresh_outwaits_owner_of_closed_region`, since [the recovery that they showed was deleted](short-manual.md#a-loop-on-refresh). It keeps their programs and their controls, and demands an error that names `recover`.

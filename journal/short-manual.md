@@ -10,17 +10,46 @@
 
 **Most of that was moved, and not deleted.** The known issues and the steps of upgrading have pages of their own, with 6,700 words together. Mechanisms, their constants and the tables without encryption went to docs/internals, and [the list of changes](changes-0.5.md) came here.
 
-**The users' pages miss their goal.** What is left is mostly the tutorial's programs, tables of calls, options and errors, and promises. Moving those would meet the number, but send users to the internals for their reference.
-A further cut needs fewer rules in the product, above all for disks, teams and `sennit.torch.survive`.
+**That first pass missed the goal.** What was left seemed to be mostly the tutorial's programs, tables of calls, options and errors, and promises. Moving those would meet the number, but send users to the internals for their reference.
+We guessed that a further cut needed fewer rules in the product, and that was wrong.
+
+## The second pass
+
+The users' pages had grown to 31,100 words, and now have 20,600. The test for each sentence was whether a user needs it before something rare has happened.
+
+| what | where it went |
+|---|---|
+| The mechanisms and fuzzers of SECURITY.md, which had 3,760 words and has 1,050 | [a page of the internals](../docs/internals/security.md) |
+| The night's exact traffic, the kinds of path, how a launcher is recognised and an adapter chosen | the internals' pages on each |
+| Rare cases of disks, teams, Slurm, Python and `sennit.torch.survive` | sections of the internals that say that they are promised too |
+| Tables that gave each call's name in C++, C and Python | one sentence each, since the names follow a rule and the headers have them |
+
+A first draft had 19,200 words. It had also moved libfabric's errors, the exporter's metrics, PyTorch's calls and the options of operations. Those are reference and no mechanism, so they came back.
 
 ## Code that exists only for old programs
 
 | code | serves | what became of it |
 |---|---|---|
-| `recovery/refresh_loop.hpp`, and what feeds it in the job, the collectives, messaging and the domain's lock | A program of 0.4 that loops on `refresh` after a `PeerFailed`, while the rank that caused it lives on. | [A patch](patches/refresh-loop.patch) against 91388cd3 deletes it. It is not applied. |
+| `recovery/refresh_loop.hpp`, and what feeds it in the job, the collectives, messaging and the domain's lock | A program of 0.4 that loops on `refresh` after a `PeerFailed`, while the rank that caused it lives on. | It is deleted, and such a loop gets an error, as below. |
 | torch's `_formats.py` and `_older_position.py`, and checkpoints of formats 1 to 3 | Stored data. | They stay, since that must open in every release. |
 | torch's `_python_group.py`, `_signals.py` and `_older_torch.py` | PyTorch 1.13, and machines without a compiler. | They stay while Debian 12 is the base. |
-| the handshake's answer to a caller in epoch 0 | It tells a process of 0.3 why it cannot join. | It stays, since the manual promises that error. |
+| the handshake's answer to a caller in epoch 0, and a joining rank's look for a server there | They tell a process why it cannot join across 0.3 and a later release. | They stay, since that join would otherwise wait for two minutes and name no cause. |
+| `sennit stat`'s reading of 0.4's reports | A new command beside a job that still runs on 0.4. | It stays, since it is one expression. |
 
-The patch removes about 145 lines, and a branch from every locking of a domain. With it, the other 11 scenarios of `job/recovery/plain` gave their expected results once, and `failed_call_kills_plain_job` passed five more times. Nothing else was run.
-But such a loop then waits for ever, with no error, and the two scenarios `refresh_outwaits_*` must go. Nobody else has checked that, so the patch waits.
+### A loop on `refresh`
+
+A rank that has given up a collective, or has lost a region to an exception, gives the others `revoked`. If it lives on, no restart comes, and `while (job.refresh().empty())` never ends.
+`RefreshLoop` guessed that a program was in such a loop, asked the rank whether it lived, and then recovered in the program's place. It needed 145 lines in four layers, and a branch in every locking of a domain.
+
+| option | verdict |
+|---|---|
+| Only delete it. | The loop then hangs with no error. |
+| Rename `refresh`, so that old programs do not compile. | It is exact, but breaks every pool of workers, for which `refresh` is the documented call. A loop that is merely renamed hangs again. |
+| Throw at once if the program has been given `revoked`. | It breaks the loops that work today, whose rank dies of its exception and is restarted. |
+| Throw if no restart has come a peer timeout after `revoked`. | It ends a pool's master that has met a closed region and gone on. |
+| **The same, unless the program has waited for anything else meanwhile.** | Chosen. It takes 25 lines, since `ProgramWatch` already saw the program's errors and waits. |
+
+The error names the step: call `recover`. It covers the loops that the header had promised to mend, which call nothing but `refresh`. A loop that also polls its queue looks like a pool's master, and still waits for ever; after a failed collective it used to recover.
+A loop whose restart takes longer than the peer timeout after a `revoked` now gets the error too.
+
+`refresh_outwaits_live_rank` and `refresh_outwaits_owner_of_closed_region` tested only the deleted recovery. `loop_on_refresh_is_refused` replaces them, with the same programs and controls, and demands the error. `pool_goes_on_after_closed_region` is unchanged.

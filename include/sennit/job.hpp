@@ -133,9 +133,8 @@ class SENNIT_API Job {
   /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
   /// Throws `Error` if the bootstrap server is gone; nothing else needs it once the job has started.
   /// Throws `Errc::written_off` if another process has taken this rank.
-  /// If a rank that lives on has given up one of this rank's collectives, or has lost to an exception a region that it
-  /// accessed, and this rank then only calls this for half the peer timeout, it does what `recover` does, and returns
-  /// that rank.
+  /// After a `PeerFailed`, call `recover` and not this, since the rank that caused it may live on. A rank that has been
+  /// given `revoked`, and then waits only by calling this, gets `Errc::timed_out` once the peer timeout has passed.
   std::vector<int> refresh(const OnWait& on_wait = {});
 
   // docs/recovery.md has the details of the rest. When a rank of a job with `survive` fails, the epoch is *revoked* on

@@ -29,7 +29,6 @@
 #include "job/bootstrap/registration.hpp"
 #include "job/recovery/exit_status.hpp"
 #include "job/recovery/notice.hpp"
-#include "job/recovery/refresh_loop.hpp"
 #include "job/recovery/survival.hpp"
 #include "sennit/limits.hpp"
 
@@ -175,8 +174,8 @@ struct Job::State : JobState {
   /// says that this rank is in `recover`, and keeps those ranks for its report.
   std::vector<int> catch_up(const OnWait& on_wait, bool ready = false);
   Recovery recover_through_server(const RecoveryOptions& options);
-  std::vector<int> recover_if_no_restart_is_due(bool only_refreshes, const OnWait& on_wait);
-  std::optional<Address> take_owner_of_closed_region();
+  /// Call when `refresh` has found no restart, with whether the program has waited for anything else since the last.
+  void refuse_endless_loop(bool has_gone_on);
   Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait, bool ready);
   Rejoined ask_through(std::list<Mailbox>& own, const RefreshQuestion& question, const OnWait& on_wait);
   /// Asks the server for the lives that were replaced between these epochs, a page at a time.
@@ -204,7 +203,7 @@ struct Job::State : JobState {
   Time detour_wanted_until{};               ///< A thread has found `detour_port` in use, and will try again by then.
   std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
   std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
-  recovery::RefreshLoop refresh_loop;       ///< Guarded by `refreshing`.
+  Time restart_due = kNever;                ///< When `refresh` begins to throw. Guarded by `refreshing`.
   std::uint32_t recoveries = 0;  ///< The epoch of `endpoint`. That in `address_table` is ahead at the end of `recover`.
   std::vector<Group> alarms;
   std::set<std::uint64_t> untold_restarts;  ///< The incarnations that `alarms` do not reach.
@@ -626,39 +625,23 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
-  fabric::Progress& progress = fabric::Access::state(job.queue)->progress();
-  const bool only_refreshes = progress.has_been_absent();
+  const bool has_gone_on = job.with_domain([](auto& domain) { return domain.program.has_called_wait(); });
   std::vector<int> restarted = job.catch_up(on_wait);
-  if (restarted.empty()) restarted = job.recover_if_no_restart_is_due(only_refreshes, on_wait);
-  progress.note_absence();
+  if (restarted.empty()) job.refuse_endless_loop(has_gone_on);
   return restarted;
 }
 
-std::optional<Address> Job::State::take_owner_of_closed_region() {
-  const auto owner = static_cast<Rank>(fabric::Access::state(endpoint)->take_revoker().value_or(kUnlistedPeer));
-  return owner < size ? std::optional(address_table.rank_addresses[owner].control()) : std::nullopt;
-}
-
-std::vector<int> Job::State::recover_if_no_restart_is_due(bool only_refreshes, const OnWait& on_wait) {
-  std::unique_lock lock(refreshing);
-  if (const auto member = collectives->take_member_that_gave_up()) refresh_loop.begin(*member);
-  if (const auto owner = take_owner_of_closed_region(); !only_refreshes) refresh_loop.after_other_calls(owner);
-  const Duration patience = fabric.settings().peer_timeout / 2;
-  std::optional<Address> awaited = refresh_loop.take_awaited(endpoint, patience);
-  if (!awaited) awaited = refresh_loop.take_owner(patience);
-  if (!awaited) return {};
-  const auto& listed = address_table.rank_addresses;
-  const auto its_rank = static_cast<int>(std::ranges::find(listed, *awaited, &RankAddress::control) - listed.begin());
-  lock.unlock();
-  if (std::cmp_equal(its_rank, size) || !answers(domain, address, *awaited, {kNever, fabric.settings(), on_wait}))
-    return {};
-  Log(fabric.settings())
-      .write(LogLevel::warn,
-             "rank {} has given up a collective or a region and lives on, so rank {}'s loop on `refresh` recovers "
-             "without a restart; call `recover` in its place",
-             its_rank, rank);
-  const std::vector<int> restarted = recover_through_server({.on_wait = on_wait}).lost;
-  return restarted.empty() ? std::vector{its_rank} : restarted;
+// `revoked` can come from a rank that lives on, and then no restart would ever end a loop on `refresh`.
+void Job::State::refuse_endless_loop(bool has_gone_on) {
+  const std::scoped_lock lock(refreshing);
+  if (has_gone_on) restart_due = kNever;
+  if (program().take_revocation()) restart_due = deadline_after(now(), fabric.settings().peer_timeout);
+  if (restart_due == kNever) return;
+  with_domain([](auto& state) { state.program.watch_for_waits(); });
+  if (now() >= restart_due)
+    throw Error(Errc::timed_out,
+                "no rank has restarted since the error `revoked`, whose cause may be a rank that lives on; after a "
+                "PeerFailed, call `recover` in place of a loop on `refresh`");
 }
 
 void Job::State::listen_for_revocation() {
@@ -793,9 +776,8 @@ std::vector<int> Job::State::catch_up(const OnWait& on_wait, bool ready) {
   // This rank makes no more calls in those groups, and may have been the only one to wait for the restarted rank.
   if (!old_members.empty()) collectives->fail_groups_of_restarted(old_members);
   begin_epoch_of_regions(ranks.empty());
-  collectives->take_member_that_gave_up();
-  take_owner_of_closed_region();
-  refresh_loop = {};
+  program().take_revocation();
+  restart_due = kNever;
   auto next_world = std::make_shared<const Group>(world_of(news.epoch));
   address_table.recoveries = news.recoveries;
   restarts = news.epoch;  // Only now, so that a call which has thrown can be repeated.

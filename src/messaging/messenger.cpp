@@ -169,8 +169,6 @@ bool Messenger::keeps_messages_of(PeerIndex peer) const {
 
 Restarts& Messenger::restarts() { return parts_->restarts; }
 
-std::optional<PeerIndex> Messenger::take_revoker() { return parts_->initiator.take_revoker(); }
-
 void Messenger::send_held_answers() { parts_->responder.replies().answers().send_held(); }
 
 void Messenger::set_if_key_is_chosen(Errc refusal) { parts_->initiator.set_if_key_is_chosen(refusal); }

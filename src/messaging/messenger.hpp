@@ -81,8 +81,6 @@ class Messenger final : public TransportClient {
   Restarts& restarts();
   /// See `Answers::send_held`.
   void send_held_answers();
-  /// See `Initiator::take_revoker`.
-  std::optional<PeerIndex> take_revoker();
   /// See `Initiator::set_if_key_is_chosen`.
   void set_if_key_is_chosen(Errc refusal);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);

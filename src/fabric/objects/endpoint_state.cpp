@@ -158,12 +158,6 @@ bool EndpointState::has_bounced(const Address& to, Time since) {
   return std::ranges::any_of(domain().inspector.stacks(), [&](Stack* each) { return each->has_bounced(to, since); });
 }
 
-std::optional<Peer> EndpointState::take_revoker() {
-  const auto locked = lock();
-  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->messenger().take_revoker() : std::nullopt;
-  return index ? std::optional(stack_->peers().number_of(*index)) : std::nullopt;
-}
-
 Statistics EndpointState::statistics() {
   const auto locked = lock();
   return stack_ ? stack_->statistics() : Statistics{};

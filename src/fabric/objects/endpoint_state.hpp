@@ -133,8 +133,6 @@ class EndpointState : public InDomain {
   std::optional<std::uint64_t> words_left_at(const Address& address);
   /// As `Stack::has_bounced`, for any endpoint of the domain.
   bool has_bounced(const Address& to, Time since);
-  /// See `Initiator::take_revoker`.
-  std::optional<Peer> take_revoker();
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);

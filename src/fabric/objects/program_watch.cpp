@@ -41,13 +41,13 @@ void ProgramWatch::set_knows_of_failure(bool knows) {
 
 void ProgramWatch::watch_for_waits() { is_watching_ = awaits_wait_ = true; }
 
+bool ProgramWatch::has_called_wait() const { return !awaits_wait_ || domain_.progress.has_waiters(); }
+
 bool ProgramWatch::has_waited() const {
-  // An event loop sleeps outside the library.
   const auto has_receives = [](Stack* stack) {
     return !stack->port().options().buffers_outlast_exit && stack->messenger().caller_state().receives != 0;
   };
-  return !awaits_wait_ || domain_.progress.has_waiters() ||
-         std::ranges::any_of(domain_.inspector.stacks(), has_receives);
+  return has_called_wait() || std::ranges::any_of(domain_.inspector.stacks(), has_receives);
 }
 
 void ProgramWatch::region_closed() {

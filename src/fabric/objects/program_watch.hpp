@@ -34,8 +34,11 @@ class ProgramWatch {
   }
   /// The same, for a caller without the lock.
   void lock_and_note_wait();
-  /// Makes `has_waited` count from now.
+  /// Makes the next two count from now.
   void watch_for_waits();
+  /// Whether a thread of the program has waited or polled in the library.
+  bool has_called_wait() const;
+  /// The same, but a posted receive counts too, since an event loop sleeps outside the library.
   bool has_waited() const;
 
   // These begin and end the doubt of `messaging::ClosedKeys`.
@@ -64,8 +67,11 @@ class ProgramWatch {
   void note_reported(Status status) {
     if (!status.ok() && is_peer_failure(status.code())) [[unlikely]] {
       set_knows_of_failure(true);
+      if (status == Errc::revoked) was_told_revoked_ = true;
     }
   }
+  /// Whether the program has been given `revoked` since the last call.
+  bool take_revocation() { return was_told_revoked_.exchange(false); }
   bool knows_of_failure() const { return knows_of_failure_; }
   void forget_failure() { set_knows_of_failure(false); }
 
@@ -81,6 +87,7 @@ class ProgramWatch {
   bool awaits_wait_ = false;               ///< From `watch_for_waits` until the program's next wait.
   std::atomic<bool> is_watching_ = false;  ///< Whether either of those two may be set.
   std::atomic<bool> knows_of_failure_ = false;
+  std::atomic<bool> was_told_revoked_ = false;
 };
 
 }  // namespace sennit::fabric

@@ -51,9 +51,6 @@ class Progress {
   void lock() {
     owner_.check();
     lock_.lock();
-    if (absent_thread_.load(std::memory_order_relaxed) != std::thread::id()) [[unlikely]] {
-      if (absent_thread_ == std::this_thread::get_id()) absent_thread_ = std::thread::id();
-    }
   }
   void unlock() {
     if (leader_ != nullptr || followers_.need_waking()) [[unlikely]] {
@@ -61,11 +58,6 @@ class Progress {
     }
     lock_.unlock();
   }
-
-  /// These two need no lock. The second says whether this thread was the last to call the first, and has not used the
-  /// domain since.
-  void note_absence() { absent_thread_ = std::this_thread::get_id(); }
-  bool has_been_absent() const { return absent_thread_ == std::this_thread::get_id(); }
 
   bool inherited() const { return owner_.inherited(); }
   TransportPoller& poller() { return poller_; }
@@ -145,7 +137,6 @@ class Progress {
 
   const OwningProcess owner_;
   BiasedLock lock_;
-  std::atomic<std::thread::id> absent_thread_;
   TransportPoller poller_;
   HandoffTimer handoff_;
   SpinPolicy spin_;

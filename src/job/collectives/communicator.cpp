@@ -74,10 +74,7 @@ void Communicator::record(const Failure& failure) {
   if (failure_ && failure_->sequence <= failure.sequence) return abort_calls(kCallWindow);
   engine_.loose_sends_.may_be_stranded = true;
   failure_ = failure.as_recoverable_by(rank_);
-  if (failure.cause == Failure::Cause::gave_up && engine_.is_alarm(context_)) {
-    engine_.member_that_gave_up_ = layout_->address_of(failure.culprit);
-    engine_.alarm_();
-  }
+  if (failure.cause == Failure::Cause::gave_up && engine_.is_alarm(context_)) engine_.alarm_();
   try {
     engine_.notices_.spread(*this, failure);
   } catch (const std::bad_alloc&) {
@@ -90,7 +87,6 @@ void Communicator::record(const Failure& failure) {
 void Communicator::abort(Call& call) {
   if (call.sequence() < failure_->sequence) return;
   if (call.sequence() == failure_->sequence && call.exception()) exception_ = call.exception();
-  if (failure_->cause == Failure::Cause::gave_up) engine_.member_that_gave_up_ = layout_->address_of(failure_->culprit);
   call.abort(*failure_);
   call.finish_if_idle();
 }

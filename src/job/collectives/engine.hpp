@@ -67,8 +67,6 @@ class Engine {
     alarm_groups_ = std::move(groups);
     alarm_ = std::move(ring);
   }
-  /// The last member whose giving up has failed a call of this rank's, or rung the alarm, since this was last called.
-  std::optional<Address> take_member_that_gave_up() { return std::exchange(member_that_gave_up_, std::nullopt); }
   /// Fails every group that has a call under way, because the endpoint's epoch has ended.
   void revoke_calls(Status revocation);
   /// Takes the completion of a transfer that was posted on the channel.
@@ -119,7 +117,6 @@ class Engine {
   const Detector detector_;
   std::vector<Context> alarm_groups_;
   std::function<void()> alarm_;
-  std::optional<Address> member_that_gave_up_;
   PostQueue posts_;
   ScratchPool scratch_;
   std::size_t calls_ = 0;

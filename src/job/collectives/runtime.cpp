@@ -308,11 +308,6 @@ void Runtime::set_alarm(std::vector<Context> groups, std::function<void()> ring)
   engine_.set_alarm(std::move(groups), std::move(ring));
 }
 
-std::optional<Address> Runtime::take_member_that_gave_up() {
-  const Lock lock = enter();
-  return engine_.take_member_that_gave_up();
-}
-
 // Completions that came in time may still be queued, and would take their calls a step further.
 void Runtime::revoke_calls(Status revocation) {
   const Uncancelable uncancelable;

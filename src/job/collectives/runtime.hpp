@@ -75,7 +75,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void give_up_all(Errc code, Failure::Cause cause);
   /// As `Engine::set_alarm`. `ring` may run on any thread, and must not call the runtime.
   void set_alarm(std::vector<Context> groups, std::function<void()> ring);
-  std::optional<Address> take_member_that_gave_up();
   /// Call once the endpoint's epoch has ended. On return no call touches its arrays, unless a custom operation made
   /// this call and so is still running.
   void revoke_calls(Status revocation);

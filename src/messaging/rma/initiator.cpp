@@ -215,7 +215,6 @@ bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {
     requests_.bar_fences(peer_state.peer);
     status = {Errc::revoked, status.outcome()};
   }
-  if (status == Errc::revoked) revoker_ = peer_state.peer;
   finish(peer_state, request, status);
   return true;
 }

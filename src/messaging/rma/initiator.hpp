@@ -44,8 +44,6 @@ class Initiator {
   static bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
 
   bool answer(PeerState& peer_state, Request& request, Status status);
-  /// Returns, and forgets, the last peer that has answered an access with `revoked`.
-  std::optional<PeerIndex> take_revoker() { return std::exchange(revoker_, std::nullopt); }
   bool fetched(PeerState& peer_state, std::uint32_t id, ConstBytes result);
 
   /// Our request that a `reply` record names, or null unless it still lacks at least `size` bytes.
@@ -69,7 +67,6 @@ class Initiator {
   Statistics& statistics_;
   Errc if_key_is_chosen_ = Errc::ok;
   Requests& requests_;
-  std::optional<PeerIndex> revoker_;
 };
 
 }  // namespace sennit::messaging

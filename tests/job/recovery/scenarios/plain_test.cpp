@@ -25,16 +25,13 @@ static const sennit::test::Scenarios kTable{
       for rank in 0 1 3; do has + "rank $rank ends: rank 2 has ended, so the job cannot recover"; done
     )sh"},
 
-    {.name = "refresh_outwaits_live_rank", .script = R"sh(
-      trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
-      control trial lives
-      trial lives refresh
-    )sh"},
-
-    {.name = "refresh_outwaits_owner_of_closed_region", .script = R"sh(
-      trial() { logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver "$@"; has 4 'finished at step 6'; }
-      control trial stale
-      trial stale refresh
+    // The rank that has failed a save, or has lost a region to an exception, lives on. The others loop on `refresh`.
+    {.name = "loop_on_refresh_is_refused", .cases = {"lives", "stale"}, .script = R"sh(
+      logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver $1
+      control has 4 'finished at step 6'
+      logged job 30 -n 4 -- plain_saver $1 refresh
+      is $? 1
+      has + 'ends: .*call .recover. in place of a loop on .refresh.'
     )sh"},
 
     {.name = "pool_goes_on_after_closed_region", .cases = {"same_thread", "own_thread"}, .script = R"sh(
