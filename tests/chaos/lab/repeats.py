@@ -7,6 +7,7 @@ ENVELOPE, HEADER, TRAILER, HELLO = 65, 26, 24, 105
 KIND, SESSION_ID, SOURCE_IP, SAMPLE = 12, slice(4, 12), slice(27, 31), slice(700, 740)
 IS_SESSION, IS_ENVELOPE, IS_BUNDLE, HAS_HELLO = 0, 8, 10, 0x40
 DELIVER, FORWARD, RELAYED = range(3)
+STEP, IS_BURST_PING = 13, 7
 
 
 class Repeats:
@@ -17,6 +18,8 @@ class Repeats:
     def take(self, payload, sender_ip):
         purpose = payload[KIND] >> 4 if len(payload) > ENVELOPE and payload[KIND] & 15 == IS_ENVELOPE else None
         packet = payload if purpose is None else payload[ENVELOPE:]
+        if purpose is not None and payload[STEP] == IS_BURST_PING and not any(packet[SAMPLE]):
+            return  # It tries a path with zeros in place of a packet.
         digest = hashlib.blake2b(packet, digest_size=16).digest()
         # Zeros fill up a bundle's segment behind its packets. They are no ciphertext.
         if len(payload) > 1000 and not (packet[KIND] & 15 == IS_BUNDLE and len(packet.rstrip(b"\0")) < SAMPLE.stop):
