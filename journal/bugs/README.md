@@ -3,6 +3,12 @@
 Each page says how a bug showed, its cause, its fix, its test and what the fix cost. The [scenarios](../../docs/internals/scenarios.md) reproduce them under the same names, and the
 manual describes [the open ones](../../docs/known-issues.md) for users.
 
+## Reproduced at 80c194a9
+
+| bug | state | what happened |
+|---|---|---|
+| [ulfm_cut_off_rank_goes_on_alone](ulfm_cut_off_rank_goes_on_alone.md) | fixed | Under ULFM, a rank that was cut off finished the job after the others had gone on and crashed |
+
 ## Reproduced at e675577b
 
 | bug | state | what happened |

@@ -140,6 +140,7 @@ class ReliableTransport final : public Transport {
     if (!liveness_.watching(peer)) return {};
     return std::min(silence_of(peer, now), link_.press(sessions_.address_of(peer), now));
   }
+  Duration unexcused_silence_of(PeerIndex peer, Time now) override { return liveness_.unexcused_silence(peer, now); }
   bool is_overdue_at(PeerIndex peer, Time now) override { return liveness_.is_overdue(peer, now); }
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = sessions_.find(peer);

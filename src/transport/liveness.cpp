@@ -165,6 +165,10 @@ Duration Liveness::time_against(PeerIndex peer, Time now) {
   return deadline_ - time_left(peer, evidence_of(peer, now).proof, now);
 }
 
+Duration Liveness::unexcused_silence(PeerIndex peer, Time now) {
+  return watching(peer) ? std::max(time_against(peer, now), now - evidence_of(peer, now).proof) : Duration::zero();
+}
+
 bool Liveness::is_overdue(PeerIndex peer, Time now) {
   return silence(peer, now) >= deadline_ && now - evidence_of(peer, now).proof >= deadline_;
 }

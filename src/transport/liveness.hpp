@@ -121,6 +121,8 @@ class Liveness {
   Duration silence(PeerIndex peer, Time now) const;
   /// How much of its deadline a watched peer has used up, counting its machine's word.
   Duration time_against(PeerIndex peer, Time now);
+  /// The same, or the age of that proof if it is greater. So nothing is excused, not even our own pauses.
+  Duration unexcused_silence(PeerIndex peer, Time now);
   /// Whether a watched peer's last proof, counting its machine's word, is a whole deadline old.
   bool is_overdue(PeerIndex peer, Time now);
   /// Whether the peer's machine says so.

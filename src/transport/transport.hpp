@@ -241,6 +241,8 @@ class Transport : public TransportNotes {
   /// For how much of that time no other process of the peer's machine has answered either. The machine is then asked as
   /// often as it may be, for as long as this is called again and again. It is 0 for a transport that cannot tell.
   virtual Duration press_machine_of(PeerIndex /*peer*/, Time /*now*/) { return {}; }
+  /// See `Liveness::unexcused_silence`.
+  virtual Duration unexcused_silence_of(PeerIndex /*peer*/, Time /*now*/) { return {}; }
   /// The answer to `is_overdue`, for which somebody must supply the time.
   virtual bool is_overdue_at(PeerIndex /*peer*/, Time /*now*/) { return false; }
   virtual Acquaintance acquaintance_at(PeerIndex /*peer*/) const { return {}; }

@@ -9,6 +9,7 @@
 #include "bindings/libfabric/mpi/announcements.hpp"
 #include "bindings/libfabric/mpi/ranks.hpp"
 #include "bindings/libfabric/provider.hpp"
+#include "fabric/objects/endpoint_state.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -64,11 +65,28 @@ void FailureDetector::note_failure(Peer peer, Errc cause) {
 }
 
 bool FailureDetector::is_in_doubt() {
-  if (pauses_.take_pause() && !members_.empty()) {
-    is_in_doubt_ = true;
-    end_roll_call();  // Its answers may be older than the pause.
-  }
+  if (pauses_.take_pause() && !members_.empty()) begin_doubt();
   return is_in_doubt_;
+}
+
+void FailureDetector::begin_doubt() {
+  is_in_doubt_ = true;
+  end_roll_call();  // Its answers may be older than the reason for the doubt.
+}
+
+// The library forgets a peer's silence as it gives the peer up, so that is asked for before the watch is looked at.
+bool FailureDetector::is_out_of_touch(std::size_t index) {
+  if (members_[index].state != State::alive) return members_[index].state == State::suspected;
+  if (fabric::Access::state(endpoint_)->silence_of(peer_at(index), &Transport::unexcused_silence_of) > safe_silence_)
+    return true;
+  return watches_[index].test() && !proves_exit(watches_[index].wait().status.code());
+}
+
+bool FailureDetector::can_be_outvoted() const {
+  std::vector<bool> others;
+  for (const Member& member : members_)
+    others.push_back(member.state == State::alive || member.state == State::suspected);
+  return is_majority(others);
 }
 
 void FailureDetector::make_suspect(std::size_t index, Errc cause) {
@@ -81,7 +99,12 @@ void FailureDetector::make_suspect(std::size_t index, Errc cause) {
 void FailureDetector::note_exit(Peer peer, Errc cause) {
   const auto index = static_cast<std::size_t>(peer);
   if (index >= members_.size() || members_[index].state == State::self || has_failed(peer)) return;
-  if (cause != Errc::peer_closed && is_in_doubt()) return make_suspect(index, cause);
+  if (cause != Errc::peer_closed) {
+    for (std::size_t each = 0; each < members_.size() && !is_in_doubt_; ++each) {
+      if (is_out_of_touch(each) && can_be_outvoted()) begin_doubt();
+    }
+    if (is_in_doubt()) return make_suspect(index, cause);
+  }
   members_[index].cause = cause;
   declare_failed(index, State::exited);
 }
@@ -113,6 +136,7 @@ void FailureDetector::read_watches() {
       named->cause = Errc::peer_unreachable;
       declare_failed(named - members_.begin(), State::written_off);
     }
+    if (can_be_outvoted()) begin_doubt();  // Nothing has watched that peer since its verdict came.
     listen_to(*index);
   }
 }
@@ -146,6 +170,10 @@ void FailureDetector::call_roll() {
   has_suspects_ = is_in_doubt_ = false;
   for (std::size_t suspect = 0; suspect < members_.size(); ++suspect) {
     if (members_[suspect].state != State::suspected) continue;
+    if (proves_exit(members_[suspect].cause)) {
+      declare_failed(suspect, State::exited);
+      continue;
+    }
     for (std::size_t index = 0; index < members_.size(); ++index) {
       if (members_[index].state == State::alive)
         endpoint_

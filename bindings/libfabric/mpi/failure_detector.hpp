@@ -11,9 +11,10 @@
 //   left to answer, this rank exits. Two groups that cannot reach each other therefore never both go on.
 // - The verdict is sent to the others, since they may still hear the suspect. Each rank refuses a failed rank's packets
 //   for good, and a rank that finds itself refused exits.
-// - Ranks that have gone on without this one may have exited since, and can then refuse nothing. So a rank that was
-//   paused for most of the peer timeout, or that a peer has given up, is *in doubt*. It calls the roll before it lets
-//   the MPI do anything more, and until that is answered a peer that has exited still counts against it.
+// - Ranks that have gone on without this one may have exited since, and can then refuse nothing. So a rank is *in
+//   doubt* if it was paused for most of the peer timeout, if a peer has given it up, or if it learns of an exit while
+//   any peer has been silent for that long. It calls the roll before it lets the MPI do anything more, and until that
+//   is answered a peer that has exited still counts against it.
 #pragma once
 
 #include <deque>
@@ -28,7 +29,7 @@ namespace sennit::plugin {
 class FailureDetector {
  public:
   FailureDetector(sennit::Endpoint& endpoint, sennit::AddressVector& peers, Duration peer_timeout)
-      : endpoint_(endpoint), peers_(peers), pauses_(peer_timeout / 4 * 3) {}
+      : endpoint_(endpoint), peers_(peers), safe_silence_(peer_timeout / 4 * 3), pauses_(safe_silence_) {}
   FailureDetector(const FailureDetector&) = delete;
   FailureDetector& operator=(const FailureDetector&) = delete;
   ~FailureDetector();
@@ -56,6 +57,11 @@ class FailureDetector {
   };
 
   bool is_in_doubt();
+  void begin_doubt();
+  /// Whether the member may have had time to give this rank up.
+  bool is_out_of_touch(std::size_t index);
+  /// Whether the other ranks that have not failed may go on without this one.
+  bool can_be_outvoted() const;
   void make_suspect(std::size_t index, Errc cause);
   void note_exit(Peer peer, Errc cause);
   void listen_to(std::size_t index);
@@ -71,6 +77,7 @@ class FailureDetector {
   std::deque<Member> members_;    ///< By peer number.
   std::vector<Request> watches_;  ///< By peer number.
   std::vector<Peer> newly_failed_;
+  const Duration safe_silence_;  ///< No peer can have given this rank up for a silence of up to this.
   PauseWatch pauses_;
   bool has_suspects_ = false, is_in_doubt_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <rdma/fi_atomic.h>
 
+#include <algorithm>
+#include <iterator>
 #include <unordered_map>
 
 #include "bindings/libfabric/atomics.hpp"
@@ -79,13 +81,9 @@ class Reporter {
     std::unique_lock lock(mutex_);
     if (now < next_look_) return !failed_.empty();
     next_look_ = now + kLookPeriod;
-    for (const Completion& failure : undecided_) detector_.note_failure(failure.peer, failure.status.code());
-    std::vector<Peer> exited;
-    for (const auto& [peer, process] : processes_) {
-      if (!is_active(process)) exited.push_back(peer);
-    }
+    look(nullptr);
     std::vector<Process> failed;
-    for (const Peer peer : detector_.poll(exited)) {
+    for (const Peer peer : std::exchange(unreported_, {})) {
       if (processes_.contains(peer)) failed.push_back(processes_.at(peer));
     }
     lock.unlock();  // Open MPI may send as it takes the news.
@@ -94,6 +92,13 @@ class Reporter {
     lock.lock();
     std::erase_if(undecided_, [this](const Completion& failure) { return settle(failure); });
     return !failed_.empty();
+  }
+
+  /// Call before Open MPI takes the process for failed. It may go on without it at once, and never poll again.
+  void precede_news(Process process) {
+    const std::lock_guard lock(mutex_);
+    look(process);
+    next_look_ = {};
   }
 
   void* next_failed() {
@@ -105,6 +110,15 @@ class Reporter {
   }
 
  private:
+  void look(Process in_the_news) {
+    for (const Completion& failure : undecided_) detector_.note_failure(failure.peer, failure.status.code());
+    std::vector<Peer> exited;
+    for (const auto& [peer, process] : processes_) {
+      if (process == in_the_news || !is_active(process)) exited.push_back(peer);
+    }
+    std::ranges::copy(detector_.poll(exited), std::back_inserter(unreported_));
+  }
+
   void fail(Peer peer, void* context, bool is_access) {
     if (is_access) note_lost_access(detector_.rank_of(peer));
     if (context != nullptr) failed_.push_back(context);
@@ -128,7 +142,8 @@ class Reporter {
   std::unordered_map<Peer, Process> processes_;
   std::unordered_map<void*, std::span<std::byte>> receives_;  ///< The buffer that each context was last posted with.
   std::vector<Completion> undecided_;
-  std::deque<void*> failed_;  ///< The contexts of the error entries that Open MPI has yet to read.
+  std::vector<Peer> unreported_;  ///< Declared failed, of which Open MPI is yet to be told.
+  std::deque<void*> failed_;      ///< The contexts of the error entries that Open MPI has yet to read.
   Time next_look_;
 };
 
@@ -228,6 +243,11 @@ int close(fid* endpoint) {
   return provided_endpoint.close(endpoint);
 }
 
+int take_news_of_failure(Process process, int status, bool passes_it_on) {
+  if (reporter != nullptr && is_active(process)) reporter->precede_news(process);
+  return function_of_mpi<decltype(take_news_of_failure)>(kReportCall)(process, status, passes_it_on);
+}
+
 int abort_job(int status, const char* message, void* processes, std::size_t count) {
   if (processes == nullptr) announce_abort(status);
   return function_of_mpi<decltype(abort_job)>("PMIx_Abort")(status, message, processes, count);
@@ -246,6 +266,7 @@ bool prepare_fault_tolerance(const Version& version) {
   if (version < Version{5, 0, 10} || most_added_at_start == nullptr || find_in_mpi(kReportCall) == nullptr)
     end_rank("ULFM needs Open MPI 5.0.10 or later, since an earlier btl/ofi exits when an operation fails");
   redirect_import(find_in_mpi(kReportCall), "PMIx_Abort", reinterpret_cast<void*>(&abort_job));
+  redirect_import(find_in_mpi(kReportCall), kReportCall, reinterpret_cast<void*>(&take_news_of_failure));
   repair_exchanges();
   skip_launchers_barrier();  // Under ULFM, MPI_Finalize has one of its own.
   return true;

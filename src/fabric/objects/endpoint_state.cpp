@@ -119,10 +119,10 @@ PeerPath EndpointState::path(Peer peer) {
   return stack_->datagrams()->path_to(*index, progress().poller().read_clock()).path;
 }
 
-Duration EndpointState::silence_of(Peer peer) {
+Duration EndpointState::silence_of(Peer peer, Stack::Silence measure) {
   const auto locked = lock();
   const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
-  return index ? stack_->silence_of(*index) : Duration::zero();
+  return index ? stack_->silence_of(*index, measure) : Duration::zero();
 }
 
 Duration EndpointState::press_machine_of(const Address& address) {

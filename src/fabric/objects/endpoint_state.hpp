@@ -122,7 +122,7 @@ class EndpointState : public InDomain {
   std::optional<std::string> route(Peer peer);
   bool uses_tcp() const { return port_.uses_tcp(); }
   PeerPath path(Peer peer);
-  Duration silence_of(Peer peer);
+  Duration silence_of(Peer peer, Stack::Silence measure = &Transport::silence_of);
   /// See `Transport::press_machine_of`.
   Duration press_machine_of(const Address& address);
   /// See `shm::LocalTransport::last_proof_of`.

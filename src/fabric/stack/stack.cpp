@@ -220,8 +220,8 @@ std::optional<std::uint64_t> Stack::words_left_at(const Address& address) const 
   return datagrams_ ? datagrams_->words_left_at(address) : std::nullopt;
 }
 
-Duration Stack::silence_of(PeerIndex peer) {
-  const auto over = [&](const auto& transport) { return transport ? transport->silence_of(peer, now()) : Duration(); };
+Duration Stack::silence_of(PeerIndex peer, Silence measure) {
+  const auto over = [&](const auto& transport) { return transport ? (*transport.*measure)(peer, now()) : Duration(); };
   return std::max(over(datagrams_), over(shm_));
 }
 

@@ -92,7 +92,8 @@ class Stack {
   bool has_bounced(const Address& to, Time since) const {
     return last_bounce_.first == to && last_bounce_.second >= since;
   }
-  Duration silence_of(PeerIndex peer);
+  using Silence = Duration (Transport::*)(PeerIndex, Time);
+  Duration silence_of(PeerIndex peer, Silence measure);
   Duration press_machine_of(PeerIndex peer);
   Time last_local_proof_of(PeerIndex peer) const { return shm_ ? shm_->last_proof_of(peer) : Time{}; }
 

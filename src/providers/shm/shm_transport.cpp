@@ -144,6 +144,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     excuse_if_starved(peer, now);
     return liveness_.time_against(peer, now);
   }
+  Duration unexcused_silence_of(PeerIndex peer, Time now) override {
+    take_answer_to_probe(peer);
+    return liveness_.unexcused_silence(peer, now);
+  }
   Time last_proof_of(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
     return record != nullptr ? record->last_proof : Time{};

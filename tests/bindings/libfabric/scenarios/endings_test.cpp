@@ -90,6 +90,15 @@ static const Scenarios kTable{
       ulfm=1 ends '[1-9]*' nap 'deafen; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
       has 0 ^finished
     )sh"},
+    // Only the launcher reaches the rank. Its stop is too short to count, and keeps it from reaching its own deadline.
+    {.name = "ulfm_cut_off_rank_goes_on_alone", .versions = {kOpenMpi5}, .cores = 2, .script = R"sh(
+      . "$here/endings.sh"
+      drop() { control netlab on $1 nft "table ip cut { chain in { type filter hook input priority 0;
+                                           ${2:+ip saddr $2} ip protocol udp drop; }; }"; }
+      isolate() { drop 2; drop 0 "$(netlab addr 2)"; drop 1 "$(netlab addr 2)"; }
+      ulfm=1 ends '[1-9]*' finish 'isolate; sleep 5; signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
+      has 0 ^finished
+    )sh"},
     {.name = "failed_recv_ends_job_with_idle_rank",
      .cases = {"recv", "save"},
      .versions = {kDebian, kOpenMpi5},
