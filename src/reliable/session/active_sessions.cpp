@@ -151,7 +151,8 @@ void ActiveSessions::skip_needless_timers() {
     const Time at = timers_.next_deadline();
     ActiveSession* active = sessions_[*peer].active;
     const bool counts = active != nullptr && active->timer_at_ <= at;
-    if (counts && (own_deadline(*active) <= at ||
+    // Black holes are looked for at these times, and prompt ACKs may keep every timer from running out.
+    if (counts && (own_deadline(*active) <= at || active->out.retransmissions_keep_failing() ||
                    (idle(*active) ? reclaim_at(*active) : active->last_packet_at_ + kLinger) <= at))
       return;
     timers_.pop_due(at);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/scenarios/all_to_all.hpp"
+#include "sim/scenarios/cluster.hpp"
 #include "sim/scenarios/night.hpp"
 
 namespace sennit::sim {
@@ -88,6 +89,25 @@ TEST(CutBetweenMachines, FailsNothingWhereTheirSessionsCrowdTheRelay) {
   const ScenarioOptions scenario{
       .topology = {.nodes_per_host = 8, .path_faults = {.cut_pairs = 0.1}, .tunnel_time = 200us}};
   EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 64, .message_bytes = 4096}).all_right());
+}
+
+// Each message draws an ACK that shows the loss at once, so no timer of the sender runs out.
+TEST(BlackHole, IsFoundWithinASecondWhileMessagesKeepLeaving) {
+  std::vector<std::byte> sent(1300), received(sent.size());
+  Cluster cluster({.settings = {.detours = false}}, 2);
+  const auto send_for = [&](Duration span) {
+    for (; span > 0s; span -= 5ms) {
+      cluster[0].start(cluster.now(), [&] { return cluster[0].send(1, 1, sent); });
+      cluster[1].start(cluster.now(), [&] { return cluster[1].receive(0, 1, received); });
+      cluster.run_for(5ms);
+    }
+  };
+  send_for(200ms);
+  cluster.world_of(0).network.network_faults().add_cut({0, 1, cluster.now(), cluster.now() + 1h, 1200});
+  send_for(1s);
+  EXPECT_EQ(cluster.total(&Statistics::mtu_reductions), 1U);
+  send_for(10s);
+  EXPECT_EQ(cluster.failures(), 0U);
 }
 
 TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {
