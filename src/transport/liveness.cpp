@@ -92,10 +92,17 @@ Time Liveness::unanswered_since(PeerIndex peer, Time now) const {
   return hearsay != nullptr && hearsay->limit != 0 ? std::max(own_proof(peer, now), time_of(hearsay->limit, now)) : now;
 }
 
+Time Liveness::vouched_for(PeerIndex peer, Time now) const {
+  const Hearsay* hearsay = hearsay_.find(peer);
+  if (hearsay == nullptr || hearsay->alive_at == 0) return Time::min();
+  return std::min(time_of(hearsay->alive_at, now), unanswered_since(peer, now));
+}
+
 bool Liveness::answered(PeerIndex peer, Time then, Time now, Streams streams, Time arrived) {
   const bool lacks_data = streams.stuck_since <= then, was_only_queued = streams.moving_since <= then && !lacks_data;
   const Unconfirmed* lone = unconfirmed(peer);
-  const Time silent_since = lone != nullptr ? lone->answered : unanswered_since(peer, now);
+  const Time silent_since =
+      lone != nullptr ? std::max(lone->answered, vouched_for(peer, now)) : unanswered_since(peer, now);
   const bool is_new_exchange = lone != nullptr ? then + kResolution >= lone->answered : is_news(peer, then);
   const bool is_lone = !was_only_queued && is_new_exchange && std::min(arrived, now) - silent_since > short_silence_;
   if (is_lone) {

@@ -200,6 +200,8 @@ class Liveness {
   Evidence evidence_of(PeerIndex peer, Time now);
   /// When the silence began in which a question has gone unanswered, or `now` if none has.
   Time unanswered_since(PeerIndex peer, Time now) const;
+  /// As of when its machine's word has counted for the peer, or `Time::min()`. Until then it has not been silent.
+  Time vouched_for(PeerIndex peer, Time now) const;
   void close_question(PeerIndex peer);
   /// What is left until `end`, if the last span of `listening` before that passes only while this process runs.
   Duration time_until(Time end, Duration listening, Time now) const;

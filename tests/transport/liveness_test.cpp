@@ -339,6 +339,27 @@ TEST_F(Watch, WithNoPacketToSpareALoneAnswerIsConfirmedOnlyByTheMachinesWord) {
   }
 }
 
+TEST_F(Watch, TheNextAnswerOfAPeerThatItsMachineHasLongVouchedForDoesNotEndIt) {
+  for (const bool gets_a_turn : {false, true}) {
+    given_up.reset();
+    needed = false;
+    run_for(1s);
+    needed = machine_vouches = true, has_spare_packets = false;
+    now += 4s;
+    liveness.read_late(now - 3s, now);
+    liveness.took_old_packet(kPeer, now - 3s, now);  // It counts as a lone answer.
+    run_for(1min);
+    has_spare_packets = gets_a_turn;
+    run_for(600ms);
+    liveness.answered(kPeer, now, now);
+    machine_vouches = false;
+    run_for(5s);
+    EXPECT_FALSE(given_up) << gets_a_turn;
+    run_for(5s);
+    ASSERT_TRUE(given_up);
+  }
+}
+
 TEST_F(Watch, ASecondAnswerAfterALongSilenceRenewsTheWholeDeadline) {
   run_for(8s);
   EXPECT_TRUE(liveness.answered(kPeer, now - 1ms, now));
