@@ -551,7 +551,7 @@ A model that wrote none of them judged these. No test was deleted.
 ## Expected failures that drifted
 
 Seven expected failures pinned seeds, and four had stopped showing their bugs. None of those bugs is gone: each shows when it is staged. Each staged case but the gather has a control among the ordinary tests.
-Nobody else has checked these replacements yet.
+[Another model has checked them](#the-check-of-those-replacements).
 
 | scenario | staged as | runs that fail | how it differs from its seed |
 |---|---|---|---|
@@ -570,6 +570,23 @@ With a `sleep` between two commands, that cut lasted up to 6.6 s on busy cores, 
 That scenario and `dead_peers_starve_on_busy_core` repeat their trial until the bug shows, up to three and four times. The latter showed it in 5 of 7 trials.
 
 The other 88 expected failures each showed their bugs in one run on three busy cores.
+
+### The check of those replacements
+
+A model that wrote none of them read each against its bug's page, and ran it.
+
+| staged as | verdict |
+|---|---|
+| `PausedPeer` | The same bug, and as strict: no run may fail. The sweep of 4,000 seeds is gone, so a fix must still be tried on fresh ones. |
+| `PausedNeighbours` | The same bug. In all 33 failures one of the two ports had seemed blocked in the last 2 s, and without loss none of 10,000 pauses fails. It is stricter, since it needs no cut at the worst moment. |
+| `BrokenFlows` | The same cause, a search that dead relays slow down. Its control has the same 640 runs without them. |
+| `TwoOutages` | **Not the same, and mended.** The fault runs count outages that are under 2 s apart as one, so the staged case was no violation by the seed's own checker. It now also has outages 2.05 s apart, at a round trip of 200 ms and with the rations of 8,000 machines. Of those runs 18 in 1,000 fail, and none of 200 without loss. |
+| `PausedWaiter`, `LossySend` | The same bugs, and as strict. |
+| The starved gather | As strict, since it begins with the old seed, which still fails. That the slower root fails for the same cause is still not shown. |
+| `tcp_short_cut_fails_distant_transfer` | The same fault on a longer path. The cut is still under 5 s, and both controls remain. |
+| `dead_peers_starve_on_busy_core` | Stricter, since four trials must pass. |
+
+An abort would have passed for the bug in `unit_test` and in the simulator's `nothing_fails`. Both now fail their set-up unless the run came to its end.
 
 ## The loop on `refresh`
 

@@ -14,7 +14,9 @@ manual describes [the open ones](../../docs/known-issues.md) for users.
 | bug | state | what happened |
 |---|---|---|
 | [carriers_frame_overflows_segment](carriers_frame_overflows_segment.md) | fixed | A carrier whose packets had shrunk to 512 bytes broke an invariant |
-| [prompt_acks_hide_black_hole](prompt_acks_hide_black_hole.md) | open | A session failed with `path_drops_data` without having tried smaller packets |
+| [prompt_acks_hide_black_hole](prompt_acks_hide_black_hole.md) | fixed | A session failed with `path_drops_data` without having tried smaller packets |
+| [answer_ends_peer_that_lived_on_word](answer_ends_peer_that_lived_on_word.md) | fixed | In a very large job, the first answer after minutes without a turn to ask could end a session |
+| [dead_processes_hide_live_neighbour](dead_processes_hide_live_neighbour.md) | open | All the first heartbeats to a machine went to its dead processes |
 
 ## Reproduced at 8a8a0ac8
 

@@ -59,7 +59,7 @@ has() {
 # A program has said that all is right, none has said WRONG, and none has died of a signal.
 all_right() { has 0 'WRONG|signal'; has + ^right; }
 # unit_test PROGRAM FILTER: the one GoogleTest case that shows a bug exists and passes, even if it is disabled.
-unit_test() { logged "$1" --gtest_also_run_disabled_tests --gtest_filter="$2"; control has + "1 test from"; has 1 "PASSED.* 1 test"; }
+unit_test() { logged "$1" --gtest_also_run_disabled_tests --gtest_filter="$2"; control has 1 "1 test from .* ran"; has 1 "PASSED.* 1 test"; }
 # pid_of RANK [FILE] prints the id in the last line "pid RANK ID".
 pid_of() { awk -v rank="$1" '$1 == "pid" && $2 == rank { id = $3 } END { print id }' "${2:-$log}"; }
 # Prints the largest of the numbers with which the lines of its input begin.

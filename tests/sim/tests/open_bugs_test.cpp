@@ -69,18 +69,18 @@ TEST(UnreadMessage, FailsInTimeWithTimesOfArrival) { EXPECT_TRUE(unread_message_
 
 TEST(UnreadMessage, DISABLED_FailsInTimeWithoutTimesOfArrival) { EXPECT_TRUE(unread_message_fails_in_time(false)); }
 
-/// A process that waits for another is paused for 4.9 s, and 100 ms later the two are cut apart for as long.
+/// A process that waits for another is paused for 4.9 s, and a `gap` later the two are cut apart for as long.
 /// Returns how many of so many runs fail.
-int failures_of_two_outages(double loss, std::uint64_t runs) {
+int failures_of_two_outages(ScenarioOptions scenario, Duration gap, std::uint64_t runs) {
   int failed = 0;
   for (std::uint64_t seed = 1; seed <= runs; ++seed) {
-    Cluster cluster({.seed = seed}, 2);
+    scenario.seed = seed;
+    Cluster cluster(scenario, 2);
     NetworkFaults& faults = cluster.world_of(0).network.network_faults();
-    faults.set_climate({.loss = loss});
     cluster[0].start(cluster.now(), [&] { return cluster[0].receive(1, 1, {}); });
     cluster.run_for(2s + seed * 7ms);
     cluster[0].process().pause_until(cluster.now() + 4900ms);
-    cluster.run_for(5s);
+    cluster.run_for(4900ms + gap);
     for (const Node from : {0U, 1U}) faults.add_cut({from, 1 - from, cluster.now(), cluster.now() + 4900ms});
     cluster.run_for(10s);
     failed += cluster.failures() != 0;
@@ -88,9 +88,16 @@ int failures_of_two_outages(double loss, std::uint64_t runs) {
   return failed;
 }
 
-TEST(TwoOutages, FailNothingATenthOfASecondApart) { EXPECT_EQ(failures_of_two_outages(0, 100), 0); }
+/// Close together nearby, and ten round trips apart between distant machines of a large job.
+void expect_two_outages_harmless(double loss, std::uint64_t runs) {
+  EXPECT_EQ(failures_of_two_outages({.loss = loss}, 100ms, runs), 0);
+  const ScenarioOptions distant{.topology = {.round_trip = 200ms}, .loss = loss, .phantom_peers = 8000};
+  EXPECT_EQ(failures_of_two_outages(distant, 2050ms, runs), 0);
+}
 
-TEST(TwoOutages, DISABLED_NorAtThirtyPercentLoss) { EXPECT_EQ(failures_of_two_outages(0.3, 1000), 0); }
+TEST(TwoOutages, FailNothingWithoutLoss) { expect_two_outages_harmless(0, 100); }
+
+TEST(TwoOutages, DISABLED_NorAtThirtyPercentLoss) { expect_two_outages_harmless(0.3, 1000); }
 
 /// In a job of 700 machines, a waiter is paused for 4.6 s, and soon its peer is too. Returns how many of so many runs
 /// fail before the 8 s are over for which pauses in turn must be harmless.
@@ -112,6 +119,38 @@ int early_failures_after_own_pause(double loss, std::uint64_t runs) {
 TEST(PausedWaiter, GivesAPausedPeerItsTime) { EXPECT_EQ(early_failures_after_own_pause(0, 100), 0); }
 
 TEST(PausedWaiter, DISABLED_DoesSoAtFortyPercentLoss) { EXPECT_EQ(early_failures_after_own_pause(0.4, 1000), 0); }
+
+/// Two of so many machines have never exchanged heartbeats. One process waits for a live peer, its neighbours
+/// wait for so many dead ones beside that, and a cut of 4.9 s follows. Returns how many of 200 runs give the peer up.
+int failures_beside_dead_processes(std::uint32_t machines, Node dead) {
+  constexpr Node kPerHost = 16, kLive = 2 * kPerHost - 1;
+  int failed = 0;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Cluster cluster({.topology = {.nodes_per_host = kPerHost},
+                     .settings = {.detours = false},
+                     .phantom_peers = machines,
+                     .seed = seed},
+                    2 * kPerHost);
+    for (Node node = 0; node < dead; ++node) cluster[kPerHost + node].process().pause_until(cluster.now() + 1h);
+    cluster[0].start(cluster.now(), [&] { return cluster[0].receive(kLive, 1, {}); });
+    cluster.run_for(100ms);
+    for (Node node = 1; node < kPerHost; ++node)
+      cluster[node].start(cluster.now(), [&, node] { return cluster[node].receive(kPerHost + node % dead, 1, {}); });
+    cluster.run_for(4s + seed * 5ms);
+    NetworkFaults& faults = cluster.world_of(0).network.network_faults();
+    for (const Node from : {0U, kPerHost})
+      faults.add_cut({from, kPerHost - from, cluster.now(), cluster.now() + 4900ms, 0, kPerHost});
+    cluster.run_for(10s);
+    failed += cluster[0].pending() == 0;
+  }
+  return failed;
+}
+
+TEST(UnheardMachine, DeadProcessesDoNotHideALiveNeighbour) { EXPECT_EQ(failures_beside_dead_processes(100, 14), 0); }
+
+TEST(UnheardMachine, DISABLED_NorInAVeryLargeJob) {
+  for (const Node dead : {1, 14}) EXPECT_EQ(failures_beside_dead_processes(16'000, dead), 0) << dead;
+}
 
 /// Whether a send of 16 MiB at 30% loss ends within a minute, if its receiver keeps so much out of order.
 bool lossy_send_ends(std::size_t reorder_bytes) {

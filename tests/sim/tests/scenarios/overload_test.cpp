@@ -4,7 +4,7 @@
 // figure NAME ARGUMENT... prints one figure of a simulation.
 static const std::string kFigure = R"sh(
   figure() { logged sennit sim "${@:2}"; awk -v name=$1 '$1 == name { print $2 }' $log; }
-  nothing_fails() { is "$(figure failures "$@")" 0; }
+  nothing_fails() { local failures=$(figure failures "$@"); control test -n "$failures"; is "$failures" 0; }
   pair="all-to-all --ranks 2 --per-host 1 --size 200K"
   hub="hub --round-trip-us 1000 --socket 8M --queue 4M --sending --tunnel-us 150"
   gather="incast --senders 7999 --size 4K --per-host 8 --round-trip-us 1000 --queue 64M --socket 8M --first-contact
@@ -116,6 +116,9 @@ static const sennit::test::Scenarios kTable{
      .cases = {"test_paths BrokenFlows", "test_sim TwoOutages"},
      .open = "A live peer is given up among broken flows and dead relays, or when heavy loss joins two outages",
      .script = "unit_test $1 $2'.DISABLED_*'"},
+    {.name = "dead_processes_hide_live_neighbour",
+     .open = "In a very large job, the first heartbeats to a machine may all go to its dead processes",
+     .script = "unit_test test_sim 'UnheardMachine.DISABLED_*'"},
     {.name = "replacement_at_dead_ranks_ports_is_written_off",
      .script = "each 'logged sennit sim checkpoints --mode drawn --seed' 33051774 33069777"},
 
