@@ -12,7 +12,7 @@ struct PacketRun {
   std::size_t packet_bytes = 0;  ///< The size of each, with its header and trailer.
   std::size_t count = 1;
   std::size_t stride = packet_bytes;
-  /// Memory that is wanted next, if any is known. The cipher leaves the memory bus idle, so it prefetches as many bytes
+  /// Memory that is wanted next, if any is known. Opening leaves the memory bus idle, so it prefetches as many bytes
   /// from here as the bodies have. Any address will do.
   const std::byte* ahead = nullptr;
 

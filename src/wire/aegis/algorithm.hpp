@@ -16,6 +16,7 @@
 #include <cstring>
 
 #include "base/byte_order.hpp"
+#include "base/copy_few.hpp"
 #include "base/prefetch.hpp"
 #include "wire/aegis/aegis.hpp"
 
@@ -123,7 +124,7 @@ class Group {
 #pragma GCC unroll 4
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
       std::byte* to = body() + lane * stride_;
-      if (from[lane] != to && whole != body_bytes_) std::memcpy(to + whole, from[lane] + whole, body_bytes_ - whole);
+      if (from[lane] != to) copy_few<kRateBytes>(to + whole, {from[lane] + whole, body_bytes_ - whole});
     }
     scatter(tag(), transform<true>(key, from));
   }
@@ -202,12 +203,15 @@ class Group {
 #endif
   }
 
+  enum class Cache : std::uint8_t { second = 2, first = 3 };  // As `__builtin_prefetch` numbers them.
+
   /// Prefetches the bytes after `start` as fast as the group works. The processor's own prefetcher does not follow such
   /// short streams.
+  template <Cache Into>
   [[gnu::always_inline]] static void prefetch_in_step(const std::byte* start, std::size_t offset) {
 #pragma GCC unroll 2
     for (std::size_t at = 0; at < kLanes * kRateBytes; at += kCacheLine)
-      __builtin_prefetch(offset_address(start, kLanes * offset + at), 0, 2);
+      __builtin_prefetch(offset_address(start, kLanes * offset + at), 0, static_cast<int>(Into));
   }
 
   /// Enc or Dec for each block of the bodies, between Init and Finalize. Returns the tags.
@@ -222,8 +226,13 @@ class Group {
     const std::size_t stride = stride_;
 #pragma GCC unroll 2
     for (std::size_t at = 0; at < whole; at += kRateBytes) {
-      prefetch_in_step(next_group, at);
-      prefetch_in_step(ahead, at);
+      prefetch_in_step<Cache::second>(next_group, at);
+      if constexpr (Seals) {
+        // A burst is larger than the first cache, and unaligned stores that miss it wait one after another.
+        prefetch_in_step<Cache::first>(offset_address(to, kLanes * stride), at);
+      } else {
+        prefetch_in_step<Cache::second>(ahead, at);
+      }
       Vector in0, in1;
       Lanes::load(from, at, in0, in1);
       pin(in0), pin(in1);
