@@ -200,6 +200,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [fewer-lines.md](fewer-lines.md): what the data path lost, and why no device reads the application's memory.
 - [cost-per-byte.md](cost-per-byte.md): where a byte's time goes, prefetching under the cipher, and a worker that sends for many peers.
 - [waking-workers.md](waking-workers.md): why phases got slower, when a worker pays, and what the ACKs of delivery ACKs cost.
+- [on-intel.md](on-intel.md): profiles on an Intel Xeon, two faults in sealing, and the verdict on remembering a crowded core.
 - [one-data-path.md](one-data-path.md): one pair of functions seals and opens every burst, with a cipher or a checksum.
 - [where-the-time-goes.md](where-the-time-goes.md): the night of 8,000 ranks phase by phase, beside its limit, and what to speed up.
 - [validating-paths.md](validating-paths.md): paths that drop large bursts or mark every packet, and addresses that last.

@@ -106,7 +106,7 @@ So we let a core count as shared for longer. These are seconds for the night at 
 | the same, and asleep after one fruitless offer | 2.24 (2.22-2.27) | | | |
 | asleep at once after such an offer | 3.43 (3.42-3.45) | | | |
 
-The second row was adopted on its first figure, and taken back when the last two did not confirm it. The third has only five runs, and deserves more. In the lab that spin is 1% of a crowded profile with the second row, and no core is ever idle, so the real machines may differ.
+The second row was adopted on its first figure, and taken back when the last two did not confirm it. The third has only five runs, and [more did not confirm it](on-intel.md#remembering-a-crowded-core). In the lab that spin is 1% of a crowded profile with the second row, and no core is ever idle, so the real machines may differ.
 
 ### No send for an ACK frame alone
 
