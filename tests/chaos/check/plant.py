@@ -594,6 +594,11 @@ TEAMS = [
     (70, "a shot counts twice", add_twice),
     (70, "a tally is short", edit("added", right=0)),
 ]
+NARROWS = [
+    (7, "a write outlasts a hole and a cut", fail_late_in_hole(WRITE, "out", (300, 0))),
+    (7, "so does a read", fail_late_in_hole(READ, "in", (300, 0))),
+]
+
 PLANTS = dict(
     shared_disk=DISKS,
     chains=CHAINS,
@@ -627,10 +632,8 @@ PLANTS = dict(
     launches=LAUNCHES,
     distributed=DISTRIBUTED,
     storm=MESH,
-    narrows=[
-        (7, "a write outlasts a hole and a cut", fail_late_in_hole(WRITE, "out", (300, 0))),
-        (7, "so does a read", fail_late_in_hole(READ, "in", (300, 0))),
-    ],
+    narrows=NARROWS,
+    dozes=NARROWS,
     extras=EXTRAS,
     zombies=ZOMBIES,
     held=HELD,
