@@ -51,14 +51,15 @@ std::string_view read_status(pid_t process, std::uint64_t thread, std::span<char
   return {buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
 }
 
+}  // namespace
+
 std::optional<Duration> processor_time_of(pid_t process) {
+  if (process <= 0 || process == getpid()) return std::nullopt;
   clockid_t clock{};
   timespec time{};
   if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &time) != 0) return std::nullopt;
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
-
-}  // namespace
 
 std::optional<Runnable> runnable_state(pid_t process) {
   const Uncancelable uncancelable;

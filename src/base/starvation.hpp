@@ -20,6 +20,9 @@ namespace sennit {
 /// Starvation excuses a silence for at most so many peer timeouts, so that no wait is endless.
 inline constexpr int kTimeoutsOfStarvation = 2;
 
+/// What all threads of the process have used. Nothing if it cannot be seen from here, or is the caller.
+std::optional<Duration> processor_time_of(pid_t process);
+
 /// What the kernel says of a process that has a runnable thread.
 struct Runnable {
   std::uint64_t spell;      ///< Names that thread, and changes whenever it has slept. It is not 0.

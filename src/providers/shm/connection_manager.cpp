@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/assert.hpp"
+#include "base/starvation.hpp"
 #include "base/uncancelable.hpp"
 #include "providers/shm/background_close.hpp"
 
@@ -50,21 +51,35 @@ ConnectionManager::ConnectionManager(const Identity& self, const FileDescriptor&
   }
 }
 
-void ConnectionManager::connect(PeerIndex peer) {
-  if (!wanted_.emplace(peer, nullptr).second) return;
+void ConnectionManager::connect(PeerIndex peer, Time now) {
+  if (!wanted_.emplace(peer, Attempt{now}).second) return;
   queue_.push_back(peer);
   next_round_ = Time{};
 }
 
 void ConnectionManager::cancel(PeerIndex peer) {
-  answered_.erase(peer);
-  if (const auto attempt = wanted_.extract(peer); attempt && attempt.mapped() != nullptr) close(*attempt.mapped());
+  const auto attempt = wanted_.extract(peer);
+  if (attempt && attempt.mapped().connection != nullptr) close(*attempt.mapped().connection);
 }
 
 std::optional<Awaited> ConnectionManager::awaited(PeerIndex peer) const {
   const auto attempt = wanted_.find(peer);
-  if (attempt == wanted_.end() || attempt->second == nullptr) return std::nullopt;
-  return Awaited{other_end(attempt->second->handshake.socket()).value_or(ucred{}).pid, attempt->second->since};
+  if (attempt == wanted_.end() || attempt->second.connection == nullptr) return std::nullopt;
+  return Awaited{attempt->second.listener.value_or(ucred{}).pid, attempt->second.connection->since};
+}
+
+// One that is paused or frozen uses no processor time. One that turns us down is given up once the crowd has passed.
+Time ConnectionManager::excused_until(PeerIndex peer, Time now) {
+  const auto entry = wanted_.find(peer);
+  if (entry == wanted_.end()) return {};
+  Attempt& attempt = entry->second;
+  const Uncancelable uncancelable;
+  if (!attempt.listener) attempt.listener = other_end(connect_local_socket(SocketName::listener(peers_.address_of(peer))));
+  const std::optional<Duration> used = processor_time_of(attempt.listener.value_or(ucred{}).pid);
+  if (attempt.processor_time && used > attempt.processor_time) attempt.ran_at = attempt.looked_at;
+  attempt.processor_time = used;
+  attempt.looked_at = now;
+  return std::min(attempt.ran_at, slow_success_at_);
 }
 
 void ConnectionManager::end_offered(Ending ending) {
@@ -85,7 +100,7 @@ void ConnectionManager::retry_due(Time now) {
     const PeerIndex peer = queue_.front();
     queue_.pop_front();
     const auto attempt = wanted_.find(peer);
-    if (attempt != wanted_.end() && attempt->second == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
+    if (attempt != wanted_.end() && attempt->second.connection == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
   }
   if (!queue_.empty()) schedule_round(now);
 }
@@ -112,7 +127,9 @@ bool ConnectionManager::try_connect(PeerIndex peer, Time now) {
   }
   if (!set_events(events_, EPOLL_CTL_ADD, socket, EPOLLIN)) return false;
   add_connection(outgoing_, {Handshake(self_, std::move(socket), address), now, peer}, now);
-  wanted_[peer] = &outgoing_.back();
+  Attempt& attempt = wanted_.at(peer);
+  attempt.connection = &outgoing_.back();
+  attempt.listener = other_end(attempt.connection->handshake.socket());
   return true;
 }
 
@@ -185,7 +202,7 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
   if (step == Handshake::Step::waiting) {
     expecting_until_ = now + kPromptAnswer;
     // Only once, since a peer that turns every offer down must be given up in the end.
-    if (server && connection.handshake.awaits_acceptance() && answered_.insert(*server).second)
+    if (server && connection.handshake.awaits_acceptance() && !std::exchange(wanted_.at(*server).was_answered, true))
       owner_.answered(*server, all_read_at_);
   } else if (step == Handshake::Step::held_up) {
     schedule_round(now);
@@ -219,6 +236,7 @@ void ConnectionManager::finish_handshake(Connection& connection, Time now) {
   HandshakeResult result = std::move(connection.handshake.result());
   const PeerIndex peer = connection.server ? *connection.server : peers_.intern(result.address);
   if (!connection.server) close(connection);
+  if (connecting(peer) && now - wanted_.at(peer).since > kEvictableAfter) slow_success_at_ = now;
   cancel(peer);
   owner_.connected(peer, std::move(result), now);
 }
@@ -230,7 +248,7 @@ void ConnectionManager::close(Connection& connection) {
 }
 
 void ConnectionManager::reconnect_later(PeerIndex peer, Time now) {
-  Connection* connection = std::exchange(wanted_[peer], nullptr);
+  Connection* connection = std::exchange(wanted_.at(peer).connection, nullptr);
   if (connection == nullptr) return;
   close(*connection);
   queue_.push_back(peer);

@@ -4,12 +4,15 @@
 // An attempt that fails for a passing reason, such as a full backlog, is repeated with jitter until its owner cancels
 // it. When two endpoints connect to each other at once, the connection from the lower address wins, as in BGP's
 // collision detection (RFC 4271, 6.8). The invariant is that one session at most comes of the two.
+//
+// When hundreds of processes all call each other, the handshakes together take longer than the peer timeout. They wait
+// for cores, for connections, and for the kernel to let descriptors travel. So while slow handshakes keep succeeding,
+// the wait does not count against a peer that the kernel shows running. See journal/crowded-handshakes.md.
 #pragma once
 
 #include <deque>
 #include <list>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "base/random.hpp"
 #include "providers/shm/handshake.hpp"
@@ -35,13 +38,15 @@ class ConnectionManager {
   ConnectionManager(const Identity& self, const FileDescriptor& listener, const FileDescriptor& doorbell,
                     PeerTable& peers, Owner& owner);
 
-  void connect(PeerIndex peer);
+  void connect(PeerIndex peer, Time now);
   void cancel(PeerIndex peer);
   /// Ends the sessions that we have offered, which their servers may have opened already.
   void end_offered(Ending ending);
   bool connecting(PeerIndex peer) const { return wanted_.contains(peer); }
   /// Nothing unless a connection of ours to the peer is open.
   std::optional<Awaited> awaited(PeerIndex peer) const;
+  /// Takes a look at the peer's process, and returns the time up to which a crowd of handshakes explains the wait.
+  Time excused_until(PeerIndex peer, Time now);
   std::size_t pending() const { return wanted_.size(); }
   /// Whether a handshake message is expected soon.
   bool expects_message(Time now) const { return now < expecting_until_; }
@@ -60,6 +65,14 @@ class ConnectionManager {
     std::optional<PeerIndex> server;  ///< The peer that we connected to, or empty if the other side connected to us.
   };
   using Connections = std::list<Connection>;
+  struct Attempt {
+    Time since;
+    Connection* connection = nullptr;  ///< It is null while the attempt waits in `queue_`.
+    bool was_answered = false;
+    std::optional<ucred> listener{};
+    std::optional<Duration> processor_time{};  ///< That of the listener's process, at `looked_at`.
+    Time looked_at{}, ran_at{};
+  };
 
   bool try_connect(PeerIndex peer, Time now);
   void accept_connections(Time now);
@@ -82,9 +95,7 @@ class ConnectionManager {
   FileDescriptor events_;
   Random random_;
   Duration retry_gap_;
-  /// The peers that we are trying to reach, each with its connection, or null while the attempt waits in `queue_`.
-  std::unordered_map<PeerIndex, Connection*> wanted_;
-  std::unordered_set<PeerIndex> answered_;  ///< Those of them that have answered a hello.
+  std::unordered_map<PeerIndex, Attempt> wanted_;  ///< The peers that we are trying to reach.
   /// The peers whose connection is to be tried in the next round. It may also hold some that are no longer wanted.
   std::deque<PeerIndex> queue_;
   /// The connections in mid-handshake that we made and that we accepted, each oldest first.
@@ -93,6 +104,7 @@ class ConnectionManager {
   Time next_round_ = kNever;
   Time expecting_until_{};
   Time all_read_at_{};  ///< When `listen` last left no socket unread.
+  Time slow_success_at_{};  ///< When an attempt last succeeded that had taken long.
   bool muted_ = false;
   bool turned_away_ = false;  ///< Whether a connection of ours has broken since the last round.
 };

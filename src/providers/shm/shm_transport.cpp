@@ -341,7 +341,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     start_watch(peer, now);
     liveness_.alive_at(peer, now);  // A watch may be left from the last session, and this attempt gets its full time.
     if (peers_.address_of(peer) == self_.address) return meet_self(peer, now);
-    connections_.connect(peer);
+    connections_.connect(peer, now);
     count_sessions();
     next_timer_ = Time{};
   }
@@ -598,6 +598,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   // its clock, so that one wake-up sends all of an endpoint's, and answers many.
   Liveness::Asked ask(PeerIndex peer, const Liveness::Standing& /*standing*/, Time now) override {
     probe(peer, now);
+    if (connections_.connecting(peer)) liveness_.alive_at(peer, connections_.excused_until(peer, now));
     if (liveness_.silence(peer, now) > peer_timeout_ / 4) excuse_if_starved(peer, now);
     const Duration gap = liveness_.interval() * 9 / 8;  // One that left a little late is due again by then.
     const Time tick = now + gap - now.time_since_epoch() % gap;

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <list>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/random.hpp"
@@ -232,6 +233,36 @@ TEST(Session, AReaderPausedInMidCopyStillFindsItsBytes) {
   ASSERT_TRUE(ends(b, a.address()));
   EXPECT_EQ(b.log(a.address()).received, 1 + kBlockBytes);
   EXPECT_EQ(b.log(a.address()).wrong, 0U);
+}
+
+// Neither peer answers. One runs now and then, and the other is paused.
+TEST(Session, WhileSlowHandshakesSucceedAPeerThatRunsIsWaitedForAndAPausedOneIsNot) {
+  const auto late_peer = [](const test::Channel& test) {
+    Station station;
+    test.put(station.address());
+    while (!test::is_readable(test.descriptor())) std::this_thread::sleep_for(20ms);
+    const auto caller = test.get<Address>();
+    ASSERT_TRUE(run_until({&station}, [&] { return station.log(caller).received == 1; }));
+  };
+  test::Process running(late_peer), paused(late_peer);
+  const auto at_running = running.channel().get<Address>(), at_paused = paused.channel().get<Address>();
+  paused.pause();
+  Station a({.peer_timeout = 5s});
+  for (const Address& peer : {at_running, at_paused}) a.send(peer, 1);
+  const Time end = now() + 8s;
+  while (now() < end) {
+    Station slow;
+    a.send(slow.address(), 1);
+    const Time answers_at = now() + 1100ms;
+    run_until({&a}, [&] { return now() > answers_at; });
+    ASSERT_TRUE(run_until({&a, &slow}, [&] { return slow.log(a.address()).received == 1; }));
+  }
+  EXPECT_THAT(a.log(at_paused).endings, ElementsAre(Errc::peer_unreachable));
+  ASSERT_THAT(a.log(at_running).endings, IsEmpty());
+  running.channel().put(a.address());
+  ASSERT_TRUE(run_until({&a}, [&] { return a.log(at_running).sent == 1; }));
+  running.join();
+  paused.kill();
 }
 
 TEST(Session, PausedPeersThatHoldEveryBlockStarveNobody) {
