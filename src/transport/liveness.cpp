@@ -210,16 +210,14 @@ Duration Liveness::time_left_at_most(Time then, Time now) const {
 
 // A lone answer puts the error off only as far as the promised bound allows. So does the word for a peer that leaves a
 // question unanswered, except in an overload.
-Duration Liveness::time_left(PeerIndex peer, Time best, Time now) const {
-  std::optional<Time> silent_since;
+Duration Liveness::time_left(PeerIndex peer, Time best, Time now, Time missing_since) const {
+  const Duration left = time_left(best, now);
   const Time own = own_proof(peer, now);
   const Hearsay* hearsay = hearsay_.find(peer);
-  if (best <= own || (hearsay != nullptr && hearsay->limit != 0 && !hearsay->in_overload)) {
-    const Unconfirmed* lone = unconfirmed(peer);
-    if (lone != nullptr || best > own) silent_since = lone != nullptr ? lone->since : own;
-  }
-  const Duration left = time_left(best, now);
-  return silent_since ? std::min(left, time_left_at_most(*silent_since, now)) : left;
+  if (best > own && (hearsay == nullptr || hearsay->limit == 0 || hearsay->in_overload)) return left;
+  const Unconfirmed* lone = unconfirmed(peer);
+  const Time silent_since = trouble_began(lone != nullptr ? lone->since : own, missing_since);
+  return silent_since != best ? std::min(left, time_left_at_most(silent_since, now)) : left;
 }
 
 // Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
@@ -252,12 +250,14 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   if (!subject.needs(peer)) return unwatch(peer);
   const Evidence evidence = evidence_of(peer, now);
   const Unconfirmed* lone = unconfirmed(peer);
-  Duration left = time_left(peer, evidence.proof, now);
+  const Time missing_since = subject.missing_since(peer);
+  Duration left = time_left(peer, evidence.proof, now, missing_since);
   // A response to a search, or a small hello, says nothing of data, so it too puts the error off only as far as the
   // bound allows.
   if (left <= Duration::zero()) {
     const Time proof = lone != nullptr ? lone->since : evidence.proof, sign = last_sign(peer, subject);
-    if (sign > proof) left = std::min(time_left(sign, now), time_left_at_most(proof, now));
+    if (sign > proof)
+      left = std::min(time_left(sign, now), time_left_at_most(trouble_began(proof, missing_since), now));
   }
   if (left <= Duration::zero()) {
     unwatch(peer);

@@ -22,6 +22,7 @@
 // next check, and then costs no time at all.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -73,6 +74,8 @@ class Liveness {
     virtual Asked ask(PeerIndex peer, const Standing& standing, Time now) = 0;
     /// When the peer last responded to a search for a path, if that is known. A proof may then be about to come.
     virtual std::optional<Time> found_at(PeerIndex /*peer*/) const { return std::nullopt; }
+    /// Since when data that the peer is known to have sent has been missing, or `kNever`.
+    virtual Time missing_since(PeerIndex /*peer*/) const { return kNever; }
     /// Called when the peer has been silent for the whole deadline. It is then no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
@@ -179,7 +182,11 @@ class Liveness {
   /// Moves the peer's proof forward to `then`, and confirms nothing.
   void advance(PeerIndex peer, Time then);
   /// What is left of the deadline of a peer, by its own answers and by the `best` proof.
-  Duration time_left(PeerIndex peer, Time best, Time now) const;
+  Duration time_left(PeerIndex peer, Time best, Time now, Time missing_since = kNever) const;
+  /// From when the promised bound counts. Small answers still prove life for a moment after data has gone missing.
+  Time trouble_began(Time proof, Time missing_since) const {
+    return missing_since > proof - interval() ? std::min(missing_since, proof) : proof;
+  }
   /// Scales a span that goes with the default deadline to ours.
   Duration scaled(Duration span) const;
   void check(PeerIndex peer, Time now, Subject& subject);

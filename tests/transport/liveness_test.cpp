@@ -35,7 +35,7 @@ class Watch : public testing::Test, Liveness::Subject {
   Time now = start;
   bool needed = true, answers = false;
   bool machine_vouches = false, has_spare_packets = true, has_data_in_flight = false, is_behind = false;
-  Time port_blocked_since = kNever;
+  Time port_blocked_since = kNever, data_missing_since = kNever;
   int probes = 0;
   std::optional<Time> given_up, found;
 
@@ -50,6 +50,7 @@ class Watch : public testing::Test, Liveness::Subject {
     return {.sent = true, .again = when + liveness.interval() / 8};
   }
   std::optional<Time> found_at(PeerIndex) const override { return found; }
+  Time missing_since(PeerIndex) const override { return data_missing_since; }
   void give_up(PeerIndex, Time when) override { given_up = when; }
 };
 
@@ -188,6 +189,24 @@ TEST_F(Watch, AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds) {
   EXPECT_FALSE(given_up);
   run_for(1s);
   EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, TheBoundCountsFromWhenDataWentMissingThoughASmallAnswerFollowed) {
+  data_missing_since = now;
+  run_for(420ms);
+  liveness.alive_at(kPeer, now);
+  run_for(1s);
+  now += 4s;
+  run_for(1min);
+  EXPECT_NEAR((given_up.value() - start) / 1ms, 9750, 20);
+}
+
+TEST_F(Watch, DataThatWentMissingLongBeforeAProofShortensNoSilence) {
+  data_missing_since = now - 2s;
+  run_for(1s);
+  now += 4s;
+  run_for(1min);
+  EXPECT_NEAR((given_up.value() - start) / 1ms, 9750, 20);
 }
 
 TEST_F(Watch, ListeningThatWasDoneBeforeAPauseOfOursIsNotDoneAgain) {

@@ -74,7 +74,8 @@ Time ConnectionManager::excused_until(PeerIndex peer, Time now) {
   if (entry == wanted_.end()) return {};
   Attempt& attempt = entry->second;
   const Uncancelable uncancelable;
-  if (!attempt.listener) attempt.listener = other_end(connect_local_socket(SocketName::listener(peers_.address_of(peer))));
+  if (!attempt.listener)
+    attempt.listener = other_end(connect_local_socket(SocketName::listener(peers_.address_of(peer))));
   const std::optional<Duration> used = processor_time_of(attempt.listener.value_or(ucred{}).pid);
   if (attempt.processor_time && used > attempt.processor_time) attempt.ran_at = attempt.looked_at;
   attempt.processor_time = used;
@@ -100,7 +101,8 @@ void ConnectionManager::retry_due(Time now) {
     const PeerIndex peer = queue_.front();
     queue_.pop_front();
     const auto attempt = wanted_.find(peer);
-    if (attempt != wanted_.end() && attempt->second.connection == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
+    if (attempt != wanted_.end() && attempt->second.connection == nullptr && !try_connect(peer, now))
+      queue_.push_back(peer);
   }
   if (!queue_.empty()) schedule_round(now);
 }

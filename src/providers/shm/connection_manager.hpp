@@ -103,7 +103,7 @@ class ConnectionManager {
   std::unordered_map<int, Connections::iterator> by_socket_;
   Time next_round_ = kNever;
   Time expecting_until_{};
-  Time all_read_at_{};  ///< When `listen` last left no socket unread.
+  Time all_read_at_{};      ///< When `listen` last left no socket unread.
   Time slow_success_at_{};  ///< When an attempt last succeeded that had taken long.
   bool muted_ = false;
   bool turned_away_ = false;  ///< Whether a connection of ours has broken since the last round.

@@ -20,6 +20,11 @@ bool Keepalive::awaits_answer(PeerIndex peer) const {
          (active->out.next_deadline() != kNever || active->handshake_timer.running() || active->in.awaits_granted());
 }
 
+Time Keepalive::missing_since(PeerIndex peer) const {
+  const ActiveSession* active = sessions_.find(peer)->active;
+  return active != nullptr ? active->in.stuck_since() : kNever;
+}
+
 // Answers are also late after a pause, or if the network has held them. So they slow the questions down only while that
 // takes no tries from a peer that may need them.
 Time Keepalive::due(PeerIndex peer, const Liveness::Standing& standing, Time now) {

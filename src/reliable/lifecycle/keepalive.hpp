@@ -38,6 +38,7 @@ class Keepalive final : public Liveness::Subject {
   bool awaits_answer(PeerIndex peer) const override;
   Liveness::Asked ask(PeerIndex peer, const Liveness::Standing& standing, Time now) override;
   std::optional<Time> found_at(PeerIndex peer) const override { return paths_.found_at(sessions_.address_of(peer)); }
+  Time missing_since(PeerIndex peer) const override;
   void give_up(PeerIndex peer, Time now) override;
 
  private:

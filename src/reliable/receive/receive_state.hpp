@@ -84,6 +84,7 @@ class ReceiveState {
   void time_gap(Time now);
   /// How long the stream has been blocked on a byte that the peer is known to have sent. Zero if there is no gap.
   Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
+  Time stuck_since() const { return stuck_since_; }
 
   /// Fills in the receiver's fields of an ACK frame. A `brief` frame has few SACK blocks, to leave room for a hello.
   void describe(wire::AckFrame& ack, const GrantScheduler& grants, bool brief, Time now);

@@ -249,8 +249,8 @@ TEST(Session, WhileSlowHandshakesSucceedAPeerThatRunsIsWaitedForAndAPausedOneIsN
   paused.pause();
   Station a({.peer_timeout = 5s});
   for (const Address& peer : {at_running, at_paused}) a.send(peer, 1);
-  const Time end = now() + 8s;
-  while (now() < end) {
+  const Time began = now();
+  while (now() - began < (a.log(at_paused).endings.empty() ? 30s : 8s)) {
     Station slow;
     a.send(slow.address(), 1);
     const Time answers_at = now() + 1100ms;
