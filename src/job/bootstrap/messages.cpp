@@ -164,7 +164,7 @@ std::optional<Answer> decode_refusal(ConstBytes in) {
 
 std::optional<Answer> decode_notice(ConstBytes in) {
   Notice notice;
-  if (!take(in, notice.reason) || notice.reason > Notice::Reason::no_root) return std::nullopt;
+  if (!take(in, notice.reason) || notice.reason > Notice::Reason::abandoned) return std::nullopt;
   if (!take_members(in, notice.members) || notice.members.size() > Request::kMaxMembers) return std::nullopt;
   return notice;
 }

@@ -149,6 +149,7 @@ struct Notice {
     running,    ///< A job that survives failures is running, and they can only be its replacements.
     other_job,  ///< The server belongs to another job, or to one in which their ranks have ended.
     no_root,    ///< A `RootProxy` is asking the job's own server for them, which does not answer.
+    abandoned,  ///< For spares: the start of their job has failed. Its first ranks may be launched again.
   };
 
   Reason reason = Reason::admitted;

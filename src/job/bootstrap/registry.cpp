@@ -303,13 +303,16 @@ void Registry::forget_arrivals() {
 }
 
 std::vector<Registry::Reply> Registry::abandon() {
-  if (started() || arrived_ == 0) return {};
+  if (started() || (arrived_ == 0 && ended_.empty())) return {};
   const Refusal refusal{Errc::timed_out, fmt::format("{} never arrived ({} of {} did): see that they started, hold the "
                                                      "job's key and reach the bootstrap server over UDP",
                                                      missing_ranks(), arrived_, founders())};
   std::vector<Reply> replies;
   for (Rank rank = 0; rank < rank_addresses_.size(); ++rank) {
     if (registered(rank)) replies.push_back({rank_addresses_[rank].joining(), refusal});
+  }
+  for (const auto& [rank, asker] : inquirers_) {
+    if (asker.job == 0 && asker.first_view == 0) replies.push_back({asker.address, Notice{Reason::abandoned, {}}});
   }
   forget_arrivals();
   return replies;

@@ -29,6 +29,7 @@ class Registry {
   /// Forgets what any other job has announced, and ignores those from now on.
   void belong_to(JobId job);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
+  /// Spares are told too, and go on waiting.
   std::vector<Reply> abandon();
   bool started() const { return arrived_ == founders(); }
   /// Whether some ranks have arrived and others have not.

@@ -24,14 +24,16 @@ bool RootProxy::serves(const Request& inquiry) const {
 // machine's own members announce leads to them, and the view then need not cross the network.
 RootProxy::Replies RootProxy::take_answer(const Answer& answer, Time now) {
   if (std::holds_alternative<AddressTable>(answer)) return {};
-  const bool is_news = !has_met_root_ || !root_answers_;
+  const auto* notice = std::get_if<Notice>(&answer);
+  const bool is_abandoned = notice != nullptr && notice->reason == Notice::Reason::abandoned;
+  const bool is_news = std::exchange(is_abandoned_, is_abandoned) != is_abandoned || !has_met_root_ || !root_answers_;
   has_met_root_ = root_answers_ = true;
   referral_.reset();
   if (const auto* referral = std::get_if<Rejoined>(&answer)) {
     referral_ = *referral;
     referred_at_ = now;
   }
-  if (std::holds_alternative<Notice>(answer) || (referral_ && expects_announcement(now)))
+  if (notice != nullptr || (referral_ && expects_announcement(now)))
     return is_news ? tell_all(state_of_root(), now) : Replies{};
   Replies replies = tell_all(answer, now);
   askers_.clear();
@@ -63,6 +65,7 @@ std::optional<Request> RootProxy::next_request(Time now) {
 }
 
 Notice RootProxy::state_of_root() const {
+  if (is_abandoned_) return {Notice::Reason::abandoned, {}};
   return {has_met_root_ && root_answers_ ? Notice::Reason::admitted : Notice::Reason::no_root, {}};
 }
 

@@ -57,7 +57,7 @@ class RootProxy {
   std::optional<Rejoined> referral_;  ///< The root's last, which also serves those who ask within `kRepeatPeriod`.
   Time referred_at_{}, asked_at_{}, founders_join_until_{};
   Duration gap_{};
-  bool is_sending_ = false, has_met_root_ = false, root_answers_ = false;
+  bool is_sending_ = false, has_met_root_ = false, root_answers_ = false, is_abandoned_ = false;
 };
 
 }  // namespace sennit::bootstrap

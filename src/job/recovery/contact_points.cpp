@@ -71,8 +71,11 @@ bool ContactPoints::wants_proxy() const {
 
 void ContactPoints::take_notice(const bootstrap::Notice& notice, const Address& sender) {
   using enum bootstrap::Notice::Reason;
+  const bool is_from_proxy = sender == local_ && wants_proxy();
   has_met_root_ |= sender == root_;
-  if (sender != local_ || !wants_proxy()) return;
+  if ((sender == root_ || is_from_proxy) && (notice.reason == admitted || notice.reason == abandoned))
+    has_start_failed_ = notice.reason == abandoned;
+  if (!is_from_proxy) return;
   if (notice.reason == other_job) {
     if (std::exchange(asks_root_itself_at_, Time{}) != Time{}) last_inquiry_ = {};
     return;

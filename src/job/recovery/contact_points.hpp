@@ -59,8 +59,12 @@ class ContactPoints {
   /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
   /// Whether this spare has reached the server of its job, and whether it still does.
-  enum class Root { unmet, answers, lost };
-  Root root() const { return !has_met_root_ ? Root::unmet : root_answers_ ? Root::answers : Root::lost; }
+  /// It has `given_up` if its last word was that the job's start had failed.
+  enum class Root { unmet, answers, lost, given_up };
+  Root root() const {
+    if (has_start_failed_) return Root::given_up;
+    return !has_met_root_ ? Root::unmet : root_answers_ ? Root::answers : Root::lost;
+  }
   /// Shows the launcher that this process has not frozen. Returns when that is next due.
   Time keep_pulse(Time now);
   bool sending() const { return !busy_.empty(); }
@@ -114,7 +118,7 @@ class ContactPoints {
   Duration inquiry_gap_{};  ///< From the last inquiry to the next. It doubles for as long as they are delivered.
   Time asks_root_itself_at_ = kNever;  ///< From when a spare does so, unless the contact point answers it.
   Time next_call_for_proof_ = kNever;
-  bool has_met_root_ = false, root_answers_ = false;
+  bool has_met_root_ = false, root_answers_ = false, has_start_failed_ = false;
   Time next_pulse_{};
   std::uint8_t pulse_ = 1;  ///< It stays odd, and so is never 0.
 };

@@ -213,6 +213,8 @@ void Survival::find_job_as_spare(const JoinWait& wait) {
                           job_.launch.name, job_.size, root == Root::answers ? "" : ", or to answer", job_.launch.root,
                           job_.rank);
     if (now() >= wait.deadline() && root == Root::lost) leave_untold();
+    if (now() >= wait.deadline() && root == Root::given_up)
+      throw Error(Errc::timed_out, "cannot join the job: its start has failed, and has not been tried again in time");
     if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
     wait.still_waiting(what);
   }

@@ -156,7 +156,6 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
                  const std::string& witness, const FileDescriptor& records, Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
   const std::vector<int> slots = options.own_slots();
-  const int first_size = options.spares != 0 ? options.ranks : options.first_size;
   for (int index = 0; index < std::ssize(slots); ++index) {
     const int rank = slots[index];
     // The ranks are not the terminal's foreground group, so reading it would stop them.
@@ -175,7 +174,7 @@ void start_ranks(const RunOptions& options, const std::string& root, const Setti
     set(bootstrap::kLauncherNetworkVariable, tcp::is_selected(settings) ? "tcp" : "udp");
     set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", index);
-    if (first_size != 0) set(bootstrap::kFirstSizeVariable, first_size);
+    if (options.policy.first_size != 0) set(bootstrap::kFirstSizeVariable, options.policy.first_size);
     if (options.begins) set(bootstrap::kBeginVariable, 1);
     if (!options.has_other_machines()) set(bootstrap::kBeginVariable, bootstrap::kBeginsAlone);
     if (!options.join.empty()) set(bootstrap::kBeginVariable, 0);
@@ -202,6 +201,7 @@ int run_ranks(RunOptions options, const FileDescriptor& records) {
     options.policy.notice_signal = recovery::notice_signal(options.notice);
   const Settings settings = bootstrap_server_settings(options);
   options.policy.has_other_machines = options.has_other_machines();
+  options.policy.first_size = options.spares != 0 ? options.ranks : options.first_size;
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0 && options.join.empty()) {

@@ -154,6 +154,7 @@ bool Supervisor::restart_or_end(Running running, int wait_status) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
   if (restart && try_to_restart(running)) return true;
+  has_start_failed_ |= running.rank < policy_.first_size && !running.record().read();
   if (status_ == 0 || running.may_be_cause) note_failure(running, wait_status);
   return false;
 }
@@ -195,7 +196,10 @@ bool Supervisor::goes_on() {
     const Standing standing =
         running.has_lost_pulse() || stop_signal_of(pid) != 0 ? Standing::unknown : running.record().standing();
     if (standing == Standing::halted) return false;
-    has_members |= standing == Standing::running || (standing == Standing::spare && policy_.has_other_machines);
+    // A start can be tried again only once this launcher has ended, so spares that know of no job do not keep it.
+    const bool may_be_needed =
+        standing == Standing::spare && policy_.has_other_machines && (!has_start_failed_ || running.record().read());
+    has_members |= standing == Standing::running || may_be_needed;
   }
   return has_members;
 }

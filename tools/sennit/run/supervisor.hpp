@@ -25,6 +25,7 @@ struct FailurePolicy {
   /// The signal that tells the ranks to leave their job, or 0 if none does. It ends nothing.
   int notice_signal = 0;
   bool has_other_machines = false;
+  int first_size = 0;  ///< In a job with spares, the number of ranks without which it cannot start.
   /// If there is one, it is called about so often while ranks run.
   std::function<void()> each_second{};
 };
@@ -94,6 +95,8 @@ class Supervisor {
   Time stopped_at_{};
   bool stopping_ = false, interrupted_ = false, saw_failure_ = false, has_notice_ = false;
   bool is_elastic_ = false;  ///< Whether a failed rank's job had spares or teams, and so can do without any one rank.
+  bool has_start_failed_ =
+      false;  ///< Whether one of the first ranks has failed for good, without ever having had a job.
   bool must_run_again_ = false;
   bool has_job_finished_ = false;  ///< Whether a rank has given that status only for the sake of its disk.
   int status_ = 0;                 ///< That of the first failure.

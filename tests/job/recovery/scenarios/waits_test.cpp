@@ -150,6 +150,25 @@ static const sennit::test::Scenarios kTable{
       for launcher in "${launchers[@]:1}"; do must wait $launcher; done
       has 3 ^finished
     )sh"},
+    // Rank 1 exits before it joins.
+    {.name = "spares_keep_launchers_after_failed_start", .script = R"sh(
+      lab 3
+      for host in 0 1 2; do
+        netlab on $host "$sennit" run -n 3 --spares 1 --nodes 3 --node-rank $host --root h0:7000 --begin --grace 2 -- \
+          sh -c '[ $SENNIT_JOB_RANK != 1 ] || exit 3; exec finishes_in_epoch 0 600' >>"$log" 2>&1 &
+        launchers+=($!)
+      done
+      must await 90 3 'ending the 1 ranks'
+      for launcher in "${launchers[@]}"; do wait $launcher && fail "a launcher has succeeded"; done
+      has 2 'never arrived \('
+    )sh"},
+    {.name = "spare_succeeds_after_failed_start", .script = kShortJob + R"sh(
+      start 0; start 2 30
+      control await 60 1 'to start at h0.*spare rank 2'
+      control netlab on 0 kill $(netlab on 0 ps -o ppid= $(<pid0))
+      wait "${launchers[1]}" && fail "the spare's launcher has succeeded"
+      has 1 'its start has failed'
+    )sh"},
     {.name = "unmet_spare_waits_out_join", .open = "its `join` times out", .script = kShortJob + R"sh(
       control netlab cut 2
       start 0; start 1; start 2 20
