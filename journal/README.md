@@ -22,6 +22,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 ## Decisions of version 0.5
 
 - [full-size.md](full-size.md): the night of 65,536 ranks on real machines, and the night against tuned TCP with 64 ranks a machine.
+- [crowded-handshakes.md](crowded-handshakes.md): why 256 ranks of one machine gave each other up in their first all-to-all.
 - [joining-spares.md](joining-spares.md): spares that ask the root through their machine, the second of patience that stays, and what an elastic job of 65,536 ranks costs each of them.
 - [thousand-machines.md](thousand-machines.md): the night of 8,000 ranks through two faults, on the 500 machines that could be had; spares on every machine; and late exits.
 - [waiting-patches.md](waiting-patches.md): spares in a large join, bundles for shares of a few packets, and why they are not merged yet.

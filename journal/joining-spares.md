@@ -107,6 +107,14 @@ The judges are unchanged, and 600 seeds each of `sennit sim survival` and `elast
 Rank 0 went through the plan of every rank and step. Now the ranks of each machine share its steps, and one reduction after the timed part takes the greatest for each step. The figure is the same.
 At 256 x 256 and 60 steps a rank goes through 256 plans at most, in place of 3.9 million. That was not timed.
 
+## A start that fails
+
+Spares [outwaited it by two minutes](thousand-machines.md#a-review-of-the-spares), and kept their launchers. That also prevented what they wait for, since a machine's ranks can be launched again only when its launcher has ended.
+A launcher one of whose first ranks has failed without a job now ends its spares after the grace, unless they have found a running job.
+
+On a machine with only spares the wait is wanted, and `spare_leaves_job_that_never_began` demands it. But they then took the root's silence for the job's end, and exited with 0.
+The server now tells them when it abandons a start, and they fail at the timeout unless another server has admitted them since. One whose server is killed outright is told nothing, and still exits with 0.
+
 ## What is still wrong
 
 - **A gather's root still exits late.** By reading, it repeats its FIN up to 16 times to each peer that was lately active, and waits for those whose answer is lost and whose launcher has gone. It needs thousands of peers, and was not reproduced.

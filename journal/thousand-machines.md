@@ -92,7 +92,7 @@ A model that had not written `--spares` tried it on three lab hosts with one ran
 | `should_resize` without a size, and teams of one. | The job grows into all its spares at once. That follows from the rules for spares, but the manual did not say so. |
 | A rank exits before it joins, or one machine has another `--spares`. | That rank or the other first ranks fail with a clear error, and the spares wait on. After a failed start the launchers exit after 126 s, and a machine that has only spares gives 0. |
 
-The last case is not mended. `--start-with` has it too, but only on the machines that have spares. The server answers no inquiry of another size, and tells no spare that a start was abandoned.
+The last case was not mended then, and [has been since](joining-spares.md#a-start-that-fails). `--start-with` has it too, but only on the machines that have spares. The server answers no inquiry of another size, and tells no spare that a start was abandoned.
 A refusal would be wrong where the first ranks are about to be started again, or where an earlier job of that name still holds the port, so it needs more than a line.
 
 ## What is still wrong
@@ -105,7 +105,7 @@ A refusal would be wrong where the first ranks are about to be started again, or
   In the long night rank 0 also computed for 5 s, presumably `busiest_port_bytes`. **My wrong guess** was that the launchers' stay would end all late exits.
 - **One gather of 4,000 took 9.3 s,** while the root's machine was up to 17% idle and the others had finished. It resembles the gather of 10 s in the second table, and was not traced either.
 - **An all-to-all among 256 ranks of one machine can give up a live rank** of that machine, about 15 s after the start, with a send that "did not happen". So it is probably the first handshake over shared memory, of which 32,640 run at once.
-  One lab host with 256 ranks on two busy cores showed it in both runs, of which one was as root. Neither 300 connections at a time in place of 96, nor evicting none of them, mended it there. The night has far fewer local peers.
+  One lab host with 256 ranks on two busy cores showed it in both runs, of which one was as root. Neither 300 connections at a time in place of 96, nor evicting none of them, mended it there. The night has far fewer local peers. [It has since been mended](crowded-handshakes.md).
 - In the lab, a few monitors log `peer_closed` as a suspicion after a surviving job has finished. It changes no status, and did not happen on real machines.
 
 ## What the run of 65,536 needs

@@ -1046,3 +1046,4 @@ These were suspected in 0.3, met while fixing it, or found in the fixes by their
 ## Found in a86206d6 and its fixes
 
 - [mpich_isendrecv_replace_sends_freed_copy](mpich_isendrecv_replace_sends_freed_copy.md) is fixed.
+- [small_answers_delay_bound](small_answers_delay_bound.md) is fixed.
