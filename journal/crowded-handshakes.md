@@ -24,6 +24,11 @@ In both the handshakes simply take longer than the timeout, and most of the wait
 A handshake is slow if it has taken the second after which a connection can be evicted. A paused or frozen peer uses no processor time, and is reported as before. If nothing succeeds any more, as when paused processes hold all descriptors, the waits end a timeout later.
 **The price:** a peer that runs but never lets us in is reported a timeout after the last slow handshake with another peer, which can be later than 10 s.
 
+## A thread that hid another
+
+In the first night of 65,536 ranks, some ranks gave a neighbour up over shared memory on machines that lost up to two thirds of their cores to other guests. That was not reproduced: a surviving night of 256 ranks on one core gave nobody up, nor with 20 busy loops beside it. With 100 it had not finished after 75 s.
+Reading found one gap. The check for starvation looked only at the first runnable thread, so a program's thread that kept waking hid a library thread that never got the core. It now stays with a thread whose spell lasts, and otherwise takes them in turn. Whether that was the cause is not known.
+
 ## Results
 
 These are runs of `sennit night --pattern all-to-all --steps 2` with 256 ranks on a busy Xeon, without link-time optimisation. The ordinary user has a limit of 1,024 files.

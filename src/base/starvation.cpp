@@ -61,24 +61,29 @@ std::optional<Duration> processor_time_of(pid_t process) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-std::optional<Runnable> runnable_state(pid_t process) {
+std::optional<Runnable> runnable_state(pid_t process, std::uint64_t last_spell) {
   const Uncancelable uncancelable;
   if (process <= 0 || process == getpid() || !proc_is_ours()) return std::nullopt;
   Path path{};
   fmt::format_to(path.data(), "/proc/{}/task", process);
   std::array<char, kMostStatusBytes> buffer;
   const std::unique_ptr<DIR, int (*)(DIR*)> threads(opendir(path.data()), &closedir);
+  // The low half of a spell is its thread. The subtraction wraps, which puts the last one at the end.
+  const auto turn_of = [&](std::uint64_t spell) { return static_cast<std::uint32_t>(spell - last_spell - 1); };
+  std::uint64_t chosen = 0;
   while (const dirent* entry = threads ? readdir(threads.get()) : nullptr) {
     const std::uint64_t thread = number_in(entry->d_name);
     if (thread == 0) continue;
     const std::string_view status = read_status(process, thread, buffer);
     const std::string_view state = after(status, "\nState:\t"), sleeps = after(status, "\nvoluntary_ctxt_switches:\t");
-    if (state.starts_with('T') || (number_in(after(status, "\nShdPnd:\t"), 16) & kStopOrKill) != 0) break;
+    if (state.starts_with('T') || (number_in(after(status, "\nShdPnd:\t"), 16) & kStopOrKill) != 0) return std::nullopt;
     if (!state.starts_with('R') || sleeps.empty()) continue;
-    const std::optional<Duration> used = processor_time_of(process);
-    if (used) return Runnable{number_in(sleeps) << 32 | thread, *used};
+    const std::uint64_t spell = number_in(sleeps) << 32 | thread;
+    if (chosen == 0 || spell == last_spell || turn_of(spell) < turn_of(chosen)) chosen = spell;
+    if (spell == last_spell) break;
   }
-  return std::nullopt;
+  const std::optional<Duration> used = chosen != 0 ? processor_time_of(process) : std::nullopt;
+  return used ? std::optional(Runnable{chosen, *used}) : std::nullopt;
 }
 
 }  // namespace sennit

@@ -30,8 +30,9 @@ struct Runnable {
 };
 
 /// Nothing if the process has no runnable thread, has been told to stop or die, cannot be seen from here, or is the
-/// caller.
-std::optional<Runnable> runnable_state(pid_t process);
+/// caller. It names the `last_spell` if that still lasts, and else the next thread in turn, so that one which keeps
+/// waking does not hide one that never sleeps.
+std::optional<Runnable> runnable_state(pid_t process, std::uint64_t last_spell = 0);
 
 /// The last look at one process. It starts as zeros, and may lie in memory that several observers share.
 class StarvationCheck {
@@ -43,6 +44,7 @@ class StarvationCheck {
     const Duration used = seen.processor_time - processor_time_.exchange(seen.processor_time);
     return spell_.exchange(seen.spell) == seen.spell && state && used * kRivalsForCore < passed;
   }
+  std::uint64_t spell() const { return spell_; }
   Time looked_at() const { return looked_at_; }
 
  private:

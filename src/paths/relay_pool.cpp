@@ -49,8 +49,11 @@ void RelayPool::elect(Time now) {
   if (!members_.empty() && now - elected_at_ < kKnowledgeHoldsFor) return;
   elected_at_ = now;
   Lowest of_all(kMostMachines), of_known(kKnownMachines);
+  decltype(Address::ip) last_ip{};
+  std::size_t in_a_row = 0;
   directory_.for_each([&](const Address& address) {
-    if (address.ip == own_.ip) return;
+    in_a_row = std::exchange(last_ip, address.ip) == address.ip ? in_a_row + 1 : 1;
+    if (address.ip == own_.ip || in_a_row > kMostProcesses) return;
     const Machine machine = machine_of(address);
     const std::uint64_t rank = mix(static_cast<std::uint64_t>(machine) ^ job_salt_);
     if (of_all.has_room_for(rank)) of_all.add(rank, address);

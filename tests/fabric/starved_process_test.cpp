@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/starvation.hpp"
@@ -59,6 +60,28 @@ TEST(StarvedProcess, TheKernelShowsNoRunnableThreadOfOneThatSleepsOrIsPausedOrDe
   const pid_t id = process.id();
   process.kill();
   EXPECT_FALSE(runnable_state(id));
+}
+
+// The first thread spins too, but is told to sleep for a moment between any two looks.
+TEST(StarvedProcess, AThreadThatKeepsWakingDoesNotHideOneThatNeverSleeps) {
+  const Mapping never(1), naps(1);
+  const std::atomic_ref must_nap(naps.bytes()[0]);
+  Process process([&](const Channel& test) {
+    const std::jthread spinner([&] { test.put(), spin_until_set(never); });
+    for (;; must_nap = std::byte{0}) {
+      spin_until_set(naps);
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  process.channel().get();
+  std::uint64_t spell = 0, before = 0;
+  for (int look = 0; look < 50 && (spell == 0 || spell != before); ++look) {
+    for (must_nap = std::byte{1}; must_nap.load() != std::byte{0};) std::this_thread::sleep_for(1ms);
+    before = std::exchange(spell, runnable_state(process.id(), spell).value_or(Runnable{}).spell);
+  }
+  EXPECT_EQ(spell, before);
+  EXPECT_NE(spell, 0U);
+  process.kill();
 }
 
 // Its first thread loses its core while it holds the domain's lock, so the progress thread cannot answer either.

@@ -634,7 +634,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const Time last_look = record.starvation ? record.starvation->looked_at() : Time{};
     if (now - std::max(awaited->since, last_look) < liveness_.interval() / 8) return;
     if (!record.starvation && !try_allocating([&] { record.starvation = std::make_unique<StarvationCheck>(); })) return;
-    if (record.starvation->is_starved(runnable_state(awaited->process), now)) take_proof(peer, now);
+    if (record.starvation->is_starved(runnable_state(awaited->process, record.starvation->spell()), now))
+      take_proof(peer, now);
   }
 
   void give_up(PeerIndex peer, Time) override { end_session(peer, Errc::peer_unreachable); }
