@@ -9,9 +9,6 @@ using namespace std::chrono_literals;
 constexpr Tag kReportTag = Contacts::kFirstTag;
 // Some failures are reported at once, so trying again must not become a spin.
 constexpr Duration kRetryGap = 100ms;
-// When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches, as are spares.
-// Votes wait for the batch too, and a small job has few accusations to gather. See journal/growing.md.
-constexpr Duration kFloodGapPerSlot = 250us, kLongestFloodGap = 50ms;
 // A slot has a member and a few candidates. Further strangers are not heard until some of those have gone.
 constexpr std::size_t kMostContactsPerSlot = 4;
 constexpr std::size_t kFirstReportBytes = 2048;
@@ -26,7 +23,8 @@ Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::s
       membership_(membership),
       slots_(slots),
       report_bytes_(kFirstReportBytes),
-      keep_words_(std::move(keep_words)) {
+      keep_words_(std::move(keep_words)),
+      flood_pace_(slots) {
   leave_last_words();
 }
 
@@ -163,9 +161,9 @@ Time Contacts::run(Time now) {
     const Time due = flood.revoked ? next_flood_ : std::max(next_flood_, next_flood_of_spares_);
     if (now < due) return std::min(next, due);
     flooded_ = news;
-    const Duration gap = std::min<Duration>(kFloodGapPerSlot * slots_, kLongestFloodGap);
-    next_flood_ = flood.suspicions.by_counter.empty() ? now : now + gap;
-    next_flood_of_spares_ = flood.spares.empty() ? now : now + gap;
+    const Time paced = flood_pace_.note_flood(now, membership_.members_on_machine(), membership_.patience());
+    next_flood_ = flood.suspicions.by_counter.empty() ? now : paced;
+    next_flood_of_spares_ = flood.spares.empty() ? now : paced;
   }
   Membership::Links links = membership_.links();
   for (const auto& [member, link] : links) contact_for(member);

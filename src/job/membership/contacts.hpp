@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "job/collectives/channel.hpp"
+#include "job/membership/flood_pace.hpp"
 #include "job/membership/membership.hpp"
 
 namespace sennit::membership {
@@ -88,6 +89,7 @@ class Contacts {
   const std::size_t slots_;
   std::size_t report_bytes_;  ///< The size that receives are to have.
   const std::function<void(std::uint64_t)> keep_words_;
+  FloodPace flood_pace_;
   std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;
   /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.

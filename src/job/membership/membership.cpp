@@ -739,13 +739,16 @@ Membership::Links Membership::links() const {
 }
 
 // Who has exited elsewhere matters only to a machine's head. Its other members hear of that in the proposal. Other
-// suspicions from outside reach them by the tree alone, which goes round any of them that is suspected itself.
+// suspicions from outside reach them by the tree alone, which goes round any of them that is suspected itself. So do
+// the spares.
 std::uint64_t Membership::news_for(const Member& contact) const {
   const bool upwards = is_parent(contact) || (neighbours_.parent != nullptr && *neighbours_.parent == contact);
   if (!overlay_) return news_.digest();
   const SlotSet& local = overlay_->local();
   if (!digests_ || digests_->news != news_ || digests_->local != local) {
-    digests_ = Digests{news_, local, news_.digest(), news_.digest(local), news_.digest(local, local)};
+    News without_spares = news_;
+    without_spares.spares = {};
+    digests_ = Digests{news_, local, news_.digest(), news_.digest(local), without_spares.digest(local, local)};
   }
   if (!contact.shares_machine(self_) || upwards) return digests_->whole;
   return is_among(neighbours_.children, contact) ? digests_->for_children : digests_->for_others;

@@ -117,6 +117,8 @@ class Membership {
 
   const Member& self() const { return self_; }
   TableStore* store() const { return store_; }
+  /// How many members this machine had when the epoch began, or 0 if this process has not been one.
+  std::size_t members_on_machine() const { return overlay_ ? overlay_->local().size() : 0; }
   /// Whether this process is the lowest member on its machine.
   bool leads_machine() const { return standing_ == Standing::member && *overlay_->first_local_of(members_) == self_; }
   Standing standing() const { return standing_; }

@@ -51,7 +51,13 @@ struct Suspicions {
   }
 
   void raise(SlotSet slots, std::uint32_t to) {
-    for (auto& [value, others] : by_counter | std::views::reverse) value >= to ? slots -= others : others -= slots;
+    // Most of what is heard is known, and the work below grows with all that is.
+    if (const auto same = by_counter.find(to); same != by_counter.end()) slots -= same->second;
+    if (slots.empty()) return;
+    for (auto& [value, others] : by_counter | std::views::reverse) {
+      if (slots.empty()) break;
+      value >= to ? slots -= others : others -= slots;
+    }
     by_counter[to] |= slots;
     std::erase_if(by_counter, [](const auto& entry) { return entry.second.empty(); });
   }
@@ -65,7 +71,10 @@ struct Suspicions {
   void note_exit(Slot slot) { raise(SlotSet::of(slot), kExited); }
   /// Takes in what another knows of these members.
   void merge(const Suspicions& other, const SlotSet& members) {
-    for (const auto& [value, slots] : other.by_counter) raise(slots & members, value);
+    for (const auto& [value, slots] : other.by_counter) {
+      const auto same = by_counter.find(value);
+      if (same == by_counter.end() || same->second != slots) raise(slots & members, value);
+    }
   }
   bool operator==(const Suspicions&) const = default;
 

@@ -78,6 +78,20 @@ TEST(Membership, ManyWaitingReplacementsFloodNoMachine) {
   }
 }
 
+TEST(Membership, NewsOfASpareTakesOnlyTheTreeWithinAMachine) {
+  Membership membership(member_in(1), kPeerTimeout);
+  membership.found(view_of(16));
+  membership.run(kStart);
+  const Member parent = member_in(0), ring_neighbour = member_in(2);
+  const std::uint64_t for_parent = membership.news_for(parent), for_ring = membership.news_for(ring_neighbour);
+  Report report{.sender = parent, .receiver = member_in(1), .is_member = true, .news = membership.news()};
+  report.news.spares = SlotSet::of(16);
+  membership.take(report);
+  membership.run(kStart);
+  EXPECT_NE(membership.news_for(parent), for_parent);
+  EXPECT_EQ(membership.news_for(ring_neighbour), for_ring);
+}
+
 TEST(Membership, KeepsNothingOfCandidatesThatHaveComeAndGone) {
   for (const bool to_parent : {false, true}) {
     Membership membership(member_in(0), kPeerTimeout);
