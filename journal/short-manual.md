@@ -50,6 +50,7 @@ A rank that has given up a collective, or has lost a region to an exception, giv
 | **The same, unless the program has waited for anything else meanwhile.** | Chosen. It takes 25 lines, since `ProgramWatch` already saw the program's errors and waits. |
 
 The error names the step: call `recover`. It covers the loops that the header had promised to mend, which call nothing but `refresh`. A loop that also polls its queue looks like a pool's master, and still waits for ever; after a failed collective it used to recover.
+In the first version any other wait ended the watch for good. A trial from the installed package then hung in Python, whose `refresh` polled the queue itself. It now does so only if a completion is there, and a wait only puts the error off.
 A loop whose restart takes longer than the peer timeout after a `revoked` now gets the error too.
 
 `refresh_outwaits_live_rank` and `refresh_outwaits_owner_of_closed_region` tested only the deleted recovery. `loop_on_refresh_is_refused` replaces them, with the same programs and controls, and demands the error. `pool_goes_on_after_closed_region` is unchanged.

@@ -634,8 +634,8 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
 // `revoked` can come from a rank that lives on, and then no restart would ever end a loop on `refresh`.
 void Job::State::refuse_endless_loop(bool has_gone_on) {
   const std::scoped_lock lock(refreshing);
-  if (has_gone_on) restart_due = kNever;
-  if (program().take_revocation()) restart_due = deadline_after(now(), fabric.settings().peer_timeout);
+  if (program().take_revocation() || (has_gone_on && restart_due != kNever))
+    restart_due = deadline_after(now(), fabric.settings().peer_timeout);
   if (restart_due == kNever) return;
   with_domain([](auto& state) { state.program.watch_for_waits(); });
   if (now() >= restart_due)

@@ -195,7 +195,7 @@ std::optional<TeamTuple> next_team_event(EndpointHandle& self, double timeout) {
 }
 
 std::vector<int> refresh(EndpointHandle& self) {
-  self.requests.catch_up();  // While the ranks' numbers still stand for their old addresses.
+  self.requests.catch_up_if_behind();  // While the ranks' numbers still stand for their old addresses.
   const auto ask = [&] {
     const InUse use(self);
     GilReleased released;

@@ -40,6 +40,11 @@ void Requests::catch_up() {
   }
 }
 
+void Requests::catch_up_if_behind() {
+  if (owner_.in_recover) return;
+  if (taking_ || owner_.receives.return_messages() || !owner_.queue().prepare_to_sleep()) catch_up();
+}
+
 void Requests::record_now() {
   CompletionQueue& queue = owner_.queue();
   if (taking_) queue.interrupt();

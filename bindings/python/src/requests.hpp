@@ -73,6 +73,8 @@ class Requests {
   void drain();
   /// Returns once all completions that have come so far are recorded, by whichever thread, or `recover` has taken over.
   void catch_up();
+  /// As `catch_up`, but it does not poll an empty queue, which the library would take for a wait of the program's.
+  void catch_up_if_behind();
   /// As `catch_up`, but it keeps the GIL and runs no Python code. Call it only for a request of the present epoch.
   void record_now();
 

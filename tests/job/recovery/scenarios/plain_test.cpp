@@ -29,9 +29,32 @@ static const sennit::test::Scenarios kTable{
     {.name = "loop_on_refresh_is_refused", .cases = {"lives", "stale"}, .script = R"sh(
       logged job 12 -n 4 --restart 1 --grace 1 -- plain_saver $1
       control has 4 'finished at step 6'
-      logged job 30 -n 4 -- plain_saver $1 refresh
+      logged job 30 -n 4 --grace 1 -- plain_saver $1 refresh
       is $? 1
       has + 'ends: .*call .recover. in place of a loop on .refresh.'
+    )sh"},
+
+    // The binding takes completions within `refresh`, and one comes amid the loop.
+    {.name = "loop_on_refresh_is_refused_in_python", .script = R"sh(
+      cat >rank.py <<'END'
+import time, sennit
+job = sennit.join()
+group = job.world.split(0)
+if job.rank == 1:
+    group.abort()
+    time.sleep(1)
+    job.inject(0, 1, b"late")
+    job.barrier()
+arrival = job.receive(1, 1, bytearray(4))
+try:
+    group.barrier()
+except sennit.PeerFailed:
+    while not job.refresh():
+        time.sleep(0.01)
+END
+      logged job 40 -n 2 --grace 1 -- "$python" rank.py
+      is $? 1
+      has 1 'TimedOut: .*call .recover. in place of a loop on .refresh.'
     )sh"},
 
     {.name = "pool_goes_on_after_closed_region", .cases = {"same_thread", "own_thread"}, .script = R"sh(
