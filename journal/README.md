@@ -144,6 +144,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [far-cores.md](far-cores.md): when a sender writes shared memory past the caches.
 - [shm-large-payloads.md](shm-large-payloads.md): two copies or cross-memory attach, and why both stay.
 - [one-host.md](one-host.md): the whole path between two processes of one machine.
+- [small-messages.md](small-messages.md): MPI's small broadcast and reduce through outboxes, and six trials on the local path that gained nothing.
 - [local-path.md](local-path.md): counts in place of delivery ACKs, shortcuts for plain messages, and flag bytes.
 - [quiet-sockets.md](quiet-sockets.md): how often a caller that spins for something else reads a quiet socket.
 

@@ -93,7 +93,7 @@ The two changes were measured only together. These are medians of 100 in µs, in
 ## What was left alone
 
 - **Broadcast and reduce.** In the slots they would take as long as a barrier or an all-reduce, which would halve the times above. But every rank would wait for the last one to arrive, where today a root or a leaf goes on at once.
-  That gains a microsecond in a loop of nothing else, and can lose any time in a program whose ranks are uneven. A broadcast's ranks may also give different datatypes.
+  That gains a microsecond in a loop of nothing else, and can lose any time in a program whose ranks are uneven. A broadcast's ranks may also give different datatypes. They have since got [a way without a meeting](small-messages.md).
 - **MPICH.** It has shared memory and a hierarchy of its own, and took 3.0 to 3.4 µs for the barrier and 3.8 to 4.1 for the all-reduce. The plug-in can replace only its public calls, and [an address that was looked up early](limits.md#an-early-address-of-an-mpich-call) still leads to MPICH's own.
   So two ranks could take different ways, and hang. Our messages would also need a second communicator for each, of which MPICH has few.
 - **Machines with one rank each.** A direct exchange among four takes three sends in a row, and recursive doubling two trips, which cost about the same. This was not measured.

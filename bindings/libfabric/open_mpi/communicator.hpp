@@ -26,7 +26,7 @@ struct CommunicatorState {
   std::unique_ptr<Forwarders> forwarders;
   std::unique_ptr<collectives::LockstepGroup> lockstep;
   bool has_machine_for_each_rank = false;
-  std::uint64_t small_calls = 0;  ///< Barriers, and all-reduces in lockstep.
+  std::uint64_t small_calls = 0;  ///< Those that were made in lockstep, or could have been.
 
  private:
   static inline std::size_t offset_ = 0;

@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <latch>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -65,6 +66,7 @@ class ThreadCarrier final : public LockstepGroup::Carrier {
       queue.pop_front();
     }
   }
+  void note_wrong_size() override { ++wrong_sizes; }
   // Even words record the order, and odd ones are summed.
   void accumulate(std::byte* value, const std::byte* operand) override {
     for (std::size_t word = 0; word < words; ++word, value += 8, operand += 8) {
@@ -84,7 +86,7 @@ class ThreadCarrier final : public LockstepGroup::Carrier {
     return memory;
   }
 
-  std::size_t words = 0, local_sends = 0, remote_sends = 0;
+  std::size_t words = 0, local_sends = 0, remote_sends = 0, wrong_sizes = 0;
 
  private:
   LockstepWorld& world_;
@@ -94,20 +96,59 @@ class ThreadCarrier final : public LockstepGroup::Carrier {
 };
 
 struct LockstepOutcome {
-  std::vector<std::uint64_t> results;
+  std::vector<std::uint64_t> results, results_as_root;
   std::size_t local_sends = 0, remote_sends = 0;  ///< In the last call.
   bool has_slots = false;
 };
+
+/// Calls `run(rank, group, carrier)` in a thread for each rank.
+template <class Run>
+void run_ranks(LockstepWorld& world, Run run) {
+  {
+    std::deque<std::jthread> threads;
+    for (Rank rank = 0; rank < world.places.size(); ++rank) {
+      threads.emplace_back([&, rank] {
+        ThreadCarrier carrier(world, rank);
+        LockstepGroup group(world.machines, world.places[rank].first, world.places[rank].second);
+        run(rank, group, carrier);
+      });
+    }
+  }
+  for (const auto& [pair, queue] : world.queues) EXPECT_TRUE(queue.empty());
+}
+
+/// Broadcasts and reductions, with roots that stay for longer than a ring lasts, and with roots that change.
+void run_rooted_calls(std::uint64_t ranks, LockstepGroup& group, ThreadCarrier& carrier,
+                      std::vector<std::uint64_t>& results) {
+  constexpr std::uint64_t kRun = Outboxes::kCells + 5;
+  const Rank self = group.own_rank();
+  for (std::uint64_t call = 0; call < 3 * kRun; ++call) {
+    const auto root = static_cast<Rank>(mix(call < 2 * kRun ? call / kRun : call) % ranks);
+    const bool reduces = call < 2 * kRun ? call >= kRun : call % 3 == 0;
+    std::vector<std::uint64_t> value(carrier.words = std::array{1, 64, 7, 2}[call % 4]);
+    for (std::size_t word = 0; word < value.size(); ++word) value[word] = mix(call + word) + self;
+    const Bytes bytes = std::as_writable_bytes(std::span(value));
+    reduces ? group.reduce(carrier, bytes, root) : group.broadcast(carrier, bytes, root);
+    for (std::size_t word = 0; word < value.size(); ++word) {
+      if (!reduces) {
+        EXPECT_EQ(value[word], mix(call + word) + root);
+      } else if (self == root && word % 2 == 1) {
+        EXPECT_EQ(value[word], ranks * mix(call + word) + ranks * (ranks - 1) / 2);
+      }
+    }
+    if (reduces && self == root) results.insert(results.end(), value.begin(), value.end());
+  }
+  EXPECT_EQ(carrier.wrong_sizes, 0U);
+}
 
 std::vector<LockstepOutcome> run_calls(LockstepWorld&& world) {
   constexpr std::uint64_t kCalls = SharedSlots::kCallsBeforeOpening + 12;
   const std::uint64_t ranks = world.places.size();
   std::vector<LockstepOutcome> outcomes(ranks);
   std::atomic<std::uint64_t> begun = 0;
-  const auto run = [&](Rank self) {
-    ThreadCarrier carrier(world, self);
-    LockstepGroup group(world.machines, world.places[self].first, world.places[self].second);
+  run_ranks(world, [&](Rank self, LockstepGroup& group, ThreadCarrier& carrier) {
     for (std::uint64_t call = 0; call < kCalls; ++call) {
+      if (call == kCalls - 4) run_rooted_calls(ranks, group, carrier, outcomes[self].results_as_root);
       std::vector<std::uint64_t> value(carrier.words = std::array{0, 64, 7, 2}[call % 4]);
       for (std::size_t word = 0; word < value.size(); ++word) value[word] = mix(call + word) + self;
       carrier.local_sends = carrier.remote_sends = 0;
@@ -120,28 +161,27 @@ std::vector<LockstepOutcome> run_calls(LockstepWorld&& world) {
     }
     outcomes[self].local_sends = carrier.local_sends, outcomes[self].remote_sends = carrier.remote_sends;
     outcomes[self].has_slots = group.has_slots();
-  };
-  {
-    std::deque<std::jthread> threads;
-    for (Rank rank = 0; rank < ranks; ++rank) threads.emplace_back(run, rank);
-  }
-  for (const auto& [pair, queue] : world.queues) EXPECT_TRUE(queue.empty());
+  });
   return outcomes;
 }
 
 void expect_equal_bits(std::initializer_list<std::pair<int, int>> shape) {
-  std::vector<std::uint64_t> first;
+  std::vector<std::uint64_t> first, first_of_roots;
   for (const Way way : {Way::messages, Way::slots, Way::either, Way::own_memory}) {
+    std::vector<std::uint64_t> of_roots;
     for (const LockstepOutcome& outcome : run_calls({shape, way})) {
+      of_roots.insert(of_roots.end(), outcome.results_as_root.begin(), outcome.results_as_root.end());
       if (first.empty()) first = outcome.results;
       EXPECT_TRUE(outcome.results == first);
       EXPECT_FALSE(outcome.has_slots && (way == Way::messages || way == Way::own_memory));
     }
+    if (first_of_roots.empty()) first_of_roots = of_roots;
+    EXPECT_TRUE(of_roots == first_of_roots);
   }
 }
 
 TEST(Lockstep, AllRanksOfOneMachineGetTheSameBitsOnEveryWay) {
-  for (const int size : {2, 5, 17, 33}) expect_equal_bits({{1, size}});
+  for (const int size : {2, 5, 17, 33, 35}) expect_equal_bits({{1, size}});
 }
 
 TEST(Lockstep, AllRanksOfUnevenMachinesGetTheSameBitsOnEveryWay) {
@@ -159,6 +199,45 @@ TEST(Lockstep, InTheSlotsOnlyGatewaysSendAndEachSendsOnce) {
     remote_sends += outcome.remote_sends;
   }
   EXPECT_EQ(remote_sends, 6U);
+}
+
+void open_slots(LockstepGroup& group, ThreadCarrier& carrier) {
+  while (!group.has_slots()) group.all_reduce(carrier, {});
+  carrier.local_sends = 0;
+}
+
+// The root of a broadcast, or all but the root of a reduction, end all their calls before any other rank begins.
+TEST(Lockstep, RanksThatOnlyGiveWaitForNobodyAndUseMessagesOnceTheirRingIsFull) {
+  constexpr std::uint64_t kCalls = 3 * Outboxes::kCells;
+  for (const bool reduces : {false, true}) {
+    LockstepWorld world({{1, 3}}, Way::either);
+    std::latch given(reduces ? 2 : 1);
+    run_ranks(world, [&](Rank self, LockstepGroup& group, ThreadCarrier& carrier) {
+      open_slots(group, carrier);
+      carrier.words = 2;
+      const bool gives = reduces != (self == 1);
+      if (!gives) given.wait();
+      for (std::uint64_t call = 0; call < kCalls; ++call) {
+        std::array<std::uint64_t, 2> value{0, call + self};
+        const Bytes bytes = std::as_writable_bytes(std::span(value));
+        reduces ? group.reduce(carrier, bytes, 1) : group.broadcast(carrier, bytes, 1);
+        EXPECT_TRUE(gives || value[1] == (reduces ? 3 * call + 3 : call + 1));
+        EXPECT_TRUE(!gives || (carrier.local_sends == 0) == (call < Outboxes::kCells));
+      }
+      if (gives) given.count_down();
+    });
+  }
+}
+
+TEST(Lockstep, ABroadcastOfAnotherSizeIsNotedAndStaysWithinItsRoom) {
+  LockstepWorld world({{1, 2}}, Way::slots);
+  run_ranks(world, [&](Rank self, LockstepGroup& group, ThreadCarrier& carrier) {
+    open_slots(group, carrier);
+    std::array<std::uint64_t, 2> value{self, self};
+    group.broadcast(carrier, std::as_writable_bytes(std::span(value).first(2 - self)), 0);
+    EXPECT_EQ(carrier.wrong_sizes, self);
+    EXPECT_EQ(value[1], self);
+  });
 }
 
 }  // namespace

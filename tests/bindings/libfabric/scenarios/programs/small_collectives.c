@@ -1,4 +1,4 @@
-// MPI_Barrier and small all-reduces, in every form and on many kinds of communicator. It prints how much was wrong.
+// The small collectives of the plug-in, in every form and on many kinds of communicator. It prints how much was wrong.
 #include <mpi.h>
 #include <pthread.h>
 #include <signal.h>
@@ -69,6 +69,50 @@ static void take_first(MPI_Comm group) {
   MPI_Op_free(&op);
 }
 
+// The ranks give four layouts of the same bytes. What lies between and behind those must stay.
+static void spread(MPI_Comm group, int count, int salt) {
+  const int root = salt % size_of(group), form = (rank_in(group) + salt / 3) % 4, stride = form < 2 ? 1 : 2;
+  long data[2 * MOST + 2];
+  MPI_Aint start;
+  MPI_Datatype vector, absolute;
+  MPI_Get_address(data, &start);
+  MPI_Type_vector(count, 1, stride, MPI_LONG, &vector);
+  MPI_Type_create_hindexed_block(1, 1, &start, vector, &absolute);
+  MPI_Type_commit(&vector), MPI_Type_commit(&absolute);
+  for (int i = 0; i < 2 * MOST + 2; ++i) data[i] = -1;
+  for (int i = 0; i < count && rank_in(group) == root; ++i) data[i * stride] = salt + i;
+  if (form == 0) MPI_Bcast(data, count, MPI_LONG, root, group);
+  if (form == 1 || form == 2) MPI_Bcast(data, 1, vector, root, group);
+  if (form == 3) MPI_Bcast(MPI_BOTTOM, 1, absolute, root, group);
+  for (int i = 0; i < 2 * MOST + 2; ++i)
+    CHECK(data[i] == (i % stride == 0 && i / stride < count ? salt + i / stride : -1));
+  MPI_Type_free(&vector), MPI_Type_free(&absolute);
+}
+
+// Only the root has a buffer for the result.
+static void sum_at_root(MPI_Comm group, int count, int root, int salt) {
+  const long size = size_of(group), is_root = rank_in(group) == root, in_place = is_root && salt % 2;
+  long in[MOST + 1], out[MOST + 1] = {0};
+  for (int i = 0; i < count; ++i) (in_place ? out : in)[i] = rank_in(group) * (i + 1L) + salt;
+  MPI_Reduce(in_place ? MPI_IN_PLACE : in, is_root ? out : NULL, count, MPI_LONG, MPI_SUM, root, group);
+  for (int i = 0; i <= count && is_root; ++i)
+    CHECK(out[i] == (i < count ? size * (size - 1) / 2 * (i + 1) + size * salt : 0));
+}
+
+static double rounded_sum_at_last(MPI_Comm group) {
+  double value = (rank_in(group) % 2 ? -1e15 : 1e15) + 1 / (rank_in(group) + 3.0), result = 0;
+  MPI_Reduce(&value, &result, 1, MPI_DOUBLE, MPI_SUM, size_of(group) - 1, group);
+  return result;
+}
+
+// Rank 1 begins only once rank 0 is through with more calls than shared memory holds.
+static void run_ahead(MPI_Comm group) {
+  if (size_of(group) == 1) return;
+  if (rank_in(group) == 1) MPI_Recv(NULL, 0, MPI_INT, 0, 0, group, MPI_STATUS_IGNORE);
+  for (int call = 0; call < 20; ++call) spread(group, 2, call * size_of(group));
+  if (rank_in(group) == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, group);
+}
+
 // Rank 0 comes late, since it needs the last rank to go on with a collective that this has only begun.
 static void serve_meanwhile(MPI_Comm group) {
   MPI_Request request;
@@ -80,7 +124,7 @@ static void serve_meanwhile(MPI_Comm group) {
 
 static void* check_all(void* pointer) {
   const MPI_Comm group = *(MPI_Comm*)pointer;
-  const double first = rounded_sum(group);
+  const double first_at_last = rounded_sum_at_last(group), first = rounded_sum(group);
   double everywhere = first;
   MPI_Bcast(&everywhere, 1, MPI_DOUBLE, 0, group);
   CHECK(everywhere == first);
@@ -91,7 +135,12 @@ static void* check_all(void* pointer) {
     locate(group, call);
     take_first(group);
     serve_meanwhile(group);
+    if (call >= CALLS - 8 && rank_in(group) == call / 4 % size_of(group)) usleep(30000);
+    spread(group, (int[]){1, 64, 65, 0, 3}[call / 4 % 5], call / 4);
+    sum_at_root(group, (int[]){3, 64, 65}[call / 4 % 3], call / 8 % size_of(group), call / 4);
+    CHECK(rounded_sum_at_last(group) == first_at_last);
   }
+  run_ahead(group);
   return NULL;
 }
 
@@ -152,10 +201,14 @@ int main(int argc, char** argv) {
     check_many(argc == 2);
   } else if (strcmp(mode, "repeated") == 0) {
     for (int call = 0; call < 1000; ++call) call % 2 ? sum(world, 1, call) : (void)MPI_Barrier(world);
+  } else if (strcmp(mode, "rooted") == 0) {
+    for (int call = 0; call < 1000; ++call) call % 2 ? spread(world, 1, 0) : sum_at_root(world, 1, 0, call);
   } else if (strcmp(mode, "paused") == 0) {
     for (int call = 0;; ++call) {
       if (call == CALLS) rank == 2 ? raise(SIGSTOP) : alarm(20);
-      sum(world, 1, call);
+      argc == 2                       ? sum(world, 1, call)
+      : strcmp(argv[2], "bcast") == 0 ? spread(world, 1, 2)
+                                      : sum_at_root(world, 1, 0, call);
     }
   } else if (strcmp(mode, "open_file") == 0) {  // MPI_Finalize closes it, by barriers.
     MPI_File file;
