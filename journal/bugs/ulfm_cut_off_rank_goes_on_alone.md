@@ -23,3 +23,6 @@ So is a rank that reads a verdict, since nothing has watched its sender since th
 **Test.** `ulfm_cut_off_rank_goes_on_alone` failed 3 of 3 runs without the fix.
 
 **Cost.** A rank that computes while most others crash now exits after 6.4 s of their silence, and not after 8.5. A crash in the last two seconds before a lost machine is given up counts against the majority.
+
+**Review.** A model that did not write the fix made 19 runs of 16 variants, and none went wrong. In them the cut healed as the others crashed, or they exited in order, or the rank computed, or had threads.
+Its author then killed three of five ranks, one in each step of 7 or 11 s, and the last two finished. A verdict by way of a third rank was only reasoned about.
