@@ -1,6 +1,6 @@
 // mpi STORY SEED: a rank of an unchanged MPI program. Each step passes data round a ring in another way, and has an
-// all-to-all, until $FOLDER/stop exists. Then all send rank 0 a burst and finalize at once; in the story `late` it
-// takes them 12 s later.
+// all-to-all and small calls with a root, until $FOLDER/stop exists. Then all send rank 0 a burst and finalize at once;
+// in the story `late` it takes them 12 s later.
 #include <mpi.h>
 
 #include "calls.hpp"
@@ -58,6 +58,27 @@ bool exchange_blocks(MPI_Comm group, u64 step) {
   return got == wanted;
 }
 
+/// Returns whether a burst of small broadcasts and sums was right. Some ranks may run ahead of the others in those.
+bool make_rooted_calls(MPI_Comm group, u64 step) {
+  int place = 0, members = 0;
+  MPI_Comm_rank(group, &place), MPI_Comm_size(group, &members);
+  bool right = true;
+  for (u64 call = step << 8; call < (step << 8) + kBurst; ++call) {
+    const int words = 1 + word(call, 1) % 64, root = word(call / 16, 1) % 1009 % members;
+    Words got = payload(words, call << 8 | place), wanted = payload(words, call << 8 | root);
+    if (word(call / 8, 1) % 1009 % 2 == 0) {
+      MPI_Bcast(got.data(), words, MPI_UINT64_T, root, group);
+      right &= got == wanted;
+      continue;
+    }
+    MPI_Reduce(Words(got).data(), got.data(), words, MPI_UINT64_T, MPI_SUM, root, group);
+    for (int other = (root + 1) % members; other != root; other = (other + 1) % members)
+      std::ranges::transform(wanted, payload(words, call << 8 | other), wanted.begin(), std::plus());
+    right &= place != root || got == wanted;
+  }
+  return right;
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv), MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
   std::mt19937_64 random(std::stoul(argv[2]));
@@ -68,6 +89,8 @@ int main(int argc, char** argv) {
   MPI_Win_create(exposed, sizeof exposed, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   MPI_Comm part;  // The first four ranks, whose machines alternate in it, or else the rest.
   MPI_Comm_split(MPI_COMM_WORLD, rank / 4, rank % 2, &part);
+  MPI_Comm machine;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
   note("entered", "'rank':%d", rank);
   for (u64 step = 1, stops = 0; stops == 0; ++step, usleep(2000)) {
     const int words = 1 + random() % (kMost >> random() % 16), way = random() % 6;
@@ -75,6 +98,8 @@ int main(int argc, char** argv) {
     note("result", "'step':%lu,'way':%d,'right':%d", step, way,
          got == payload(words, step << 8 | (rank + size - 1) % size));
     note("result", "'step':%lu,'way':6,'right':%d", step, exchange_blocks(step % 2 == 0 ? part : MPI_COMM_WORLD, step));
+    const MPI_Comm groups[] = {machine, part, MPI_COMM_WORLD};
+    note("result", "'step':%lu,'way':7,'right':%d", step, make_rooted_calls(groups[step % 3], step));
     if (step % 8 != 0) continue;
     const u64 stop = access((std::string(getenv("FOLDER")) + "/stop").c_str(), F_OK) == 0;
     MPI_Allreduce(&stop, &stops, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
