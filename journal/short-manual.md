@@ -54,3 +54,18 @@ In the first version any other wait ended the watch for good. A trial from the i
 A loop whose restart takes longer than the peer timeout after a `revoked` now gets the error too.
 
 `refresh_outwaits_live_rank` and `refresh_outwaits_owner_of_closed_region` tested only the deleted recovery. `loop_on_refresh_is_refused` replaces them, with the same programs and controls, and demands the error. `pool_goes_on_after_closed_region` is unchanged.
+
+## Trying the release as a user
+
+All this ran once, on ac544e0c and two cores of a busy Intel Xeon.
+
+From a clean clone `./run` passed, and took 14.3 minutes of processor time. The rest of the README's build took 14.7 more.
+Outside the checkout, the README's first program and the night, with and without a crash, ran from the prefix and from the unpacked .deb. No link of the installed documents was broken.
+
+The examples and snippets of 9eaccee6 were built against that prefix. The README's, all of the tutorial's, the first of the page on training, and the examples in C++, C, Fortran, Python and MPI ran unchanged, but for these three. The example provider was only compiled.
+
+| program of 9eaccee6 | what it gets | after the step that the error names |
+|---|---|---|
+| the recipe for growing | an error that names `SENNIT_MAY_GROW` | With that and `SENNIT_MAY_SHRINK`, it gives its old output. |
+| the migration, once it shrinks | an error that names `SENNIT_MAY_SHRINK` | It finishes on the ranks that are left. |
+| `training.py` | an error that names `state.saved.step` | It trains. |
