@@ -39,6 +39,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [late-introductions.md](late-introductions.md): first contact after a slow join or a recovery, by counting from a barrier.
 - [named-gathers.md](named-gathers.md): gathers from named senders, memory at 65,536 peers, repeated gathers and held tags.
 - [full-segments.md](full-segments.md): a gather of 65,535 in under 3 s, credit that was wasted, and what a hub frees.
+- [hubs-0.5.md](hubs-0.5.md): a hub's processor time, stock buffers and memory at 65,536 peers, measured against their goals.
 - [rolls.md](rolls.md): why a history begins only on the user's word, and how a job knows that it has enough disks, with a model.
 - [bursts.md](bursts.md): building and taking in a burst in one loop, reads without an extra copy, and the budget to the roofline.
 - [cheap-commits.md](cheap-commits.md): a commit sends only what differs between ranks, and what is left of its cost.

@@ -192,7 +192,7 @@ These are its other lines as they stood. Later ones overrule some earlier ones, 
 - With many ranks on each core, a large job no longer floods its bootstrap server, and ranks that wait to join leave the core to the others. A rank that ends an epoch over a silent peer [names it](../docs/recovery.md#what-a-recovery-says).
 - [The ranks of a machine pace their grants together](../docs/internals/protocol.md#the-machines-pacer), so an incast to a dense machine, or through a full link in mid-network, drops little.
 - A kernel's stock socket buffers, or a shallow queue, no longer starve a long path, and a policer is not flooded. One lossy sender no longer slows the others, and a root calls back the senders that it had no room for.
-- A rank of a job of 65,536 needs under 16 MiB of its own, since the ranks of a machine share the job's lists.
+- A rank of a job of 65,536 needs [about 15 MiB of its own](hubs-0.5.md#memory), and 21 while it plans a restore, since the ranks of a machine share the job's lists.
 - A silent machine costs a surviving job a second less, and `finish` fails within 10 s, or a second later soon after another rank's short outage. Recovery no longer keeps the cores of a crowded machine busy.
 - A collective hears of a member's death in time, also if all the other members are late, or if thousands of groups are busy.
 - A minority goes on also if the ports of the dead ranks have new owners.
