@@ -21,7 +21,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 ## Decisions of version 0.5
 
-- [full-size.md](full-size.md): the night of 65,536 ranks on real machines, and the night against tuned TCP with 64 ranks a machine.
+- [full-size.md](full-size.md): why the night of 65,536 ranks on real machines needs a longer timeout, the storm of reports that it found, and the night against tuned TCP.
 - [crowded-handshakes.md](crowded-handshakes.md): why 256 ranks of one machine gave each other up in their first all-to-all.
 - [joining-spares.md](joining-spares.md): spares that ask the root through their machine, the second of patience that stays, and what an elastic job of 65,536 ranks costs each of them.
 - [thousand-machines.md](thousand-machines.md): the night of 8,000 ranks through two faults, on the 500 machines that could be had; spares on every machine; and late exits.

@@ -110,6 +110,8 @@ A refusal would be wrong where the first ranks are about to be started again, or
 
 ## What the run of 65,536 needs
 
+This was the plan. [Another page](full-size.md) has what happened.
+
 [The join and rank 0's computing](joining-spares.md) have since been worked on, but not on real machines.
 
 It has 256 machines of eight cores, which cost 34 core-hours a minute. One lost machine and then 13 leave 242, which need 15 spares each. `T` is a time of the clock, 40 s ahead, and `S` is `T` + 120 on one machine, `T` + 200 on 13 others, and empty on the rest.

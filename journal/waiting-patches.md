@@ -1,4 +1,4 @@
-# Patches that wait for the run of 65,536 ranks
+# Patches that wait
 
 These came too late for a whole run of CI and a review, so they are not in the library. Each has tests, and `git am -3` applies it. Each has its own page, with all figures.
 
