@@ -26,3 +26,6 @@ So is a rank that reads a verdict, since nothing has watched its sender since th
 
 **Review.** A model that did not write the fix made 19 runs of 16 variants, and none went wrong. In them the cut healed as the others crashed, or they exited in order, or the rank computed, or had threads.
 Its author then killed three of five ranks, one in each step of 7 or 11 s, and the last two finished. A verdict by way of a third rank was only reasoned about.
+
+**Builds that the fix cannot reach.** An Open MPI that was linked with `-Bsymbolic-functions` has no import to redirect. That was first only listed as a known issue, but it is the same wrong answer, so ULFM is now refused there.
+`ulfm_refuses_self_bound_open_mpi` binds that one import in a copy of the library, as such a link would. No real build of that kind was tried.

@@ -266,7 +266,10 @@ bool prepare_fault_tolerance(const Version& version) {
   if (version < Version{5, 0, 10} || most_added_at_start == nullptr || find_in_mpi(kReportCall) == nullptr)
     end_rank("ULFM needs Open MPI 5.0.10 or later, since an earlier btl/ofi exits when an operation fails");
   redirect_import(find_in_mpi(kReportCall), "PMIx_Abort", reinterpret_cast<void*>(&abort_job));
-  redirect_import(find_in_mpi(kReportCall), kReportCall, reinterpret_cast<void*>(&take_news_of_failure));
+  if (!redirect_import(find_in_mpi(kReportCall), kReportCall, reinterpret_cast<void*>(&take_news_of_failure)))
+    end_rank(
+        "under ULFM this Open MPI could let a rank that was cut off go on alone, since it calls its own functions "
+        "directly. Use one that was linked without -Bsymbolic-functions, such as conda-forge's");
   repair_exchanges();
   skip_launchers_barrier();  // Under ULFM, MPI_Finalize has one of its own.
   return true;

@@ -99,6 +99,22 @@ static const Scenarios kTable{
       ulfm=1 ends '[1-9]*' finish 'isolate; sleep 5; signal STOP 2; shrinks; signal KILL 0; signal KILL 1; signal CONT 2'
       has 0 ^finished
     )sh"},
+    {.name = "ulfm_refuses_self_bound_open_mpi", .versions = {kOpenMpi5}, .script = R"sh(
+      . "$here/endings.sh"
+      touch go
+      library=$(ldd "$program" | awk '/libmpi\.so/ { print $3 }')
+      control cp -L "$library" copy.so
+      trial() {
+        logged yielding 60 2 "${@:2}" env LD_PRELOAD="$tmp/copy.so" LD_LIBRARY_PATH="${library%/*}" "$program" finish $1
+      }
+      control trial 1 --with-ft ulfm
+      control "$python" "$here/programs/bind_import.py" copy.so ompi_errhandler_proc_failed_internal
+      control trial ""
+      trial 1 --with-ft ulfm
+      is $? 1
+      has + 'linked without -Bsymbolic-functions'
+      has 0 ^started
+    )sh"},
     {.name = "failed_recv_ends_job_with_idle_rank",
      .cases = {"recv", "save"},
      .versions = {kDebian, kOpenMpi5},
