@@ -9,3 +9,4 @@
 - A `revoke_through_groups` that throws forgets the restarts that it has yet to tell.
 
 **State.** It is open. The scenario of this name is an expected failure.
+Its trial missed the bug in one run of ten on busy cores, presumably because the order of the allocations varies. So it now demands that six trials in a row pass.

@@ -10,7 +10,8 @@ static const sennit::test::Scenarios kTable{
     {.name = "recover_spins_after_lack_of_memory", .open = "the job never goes on", .script = R"sh(
       trial() { SENNIT_LOG=off logged job $2 -n 3 --restart 999 -- starved_recovery $1 && has 0 WRONG; }
       control trial fed 100
-      must trial starved $((SECONDS * 5 + 60))
+      limit=$((SECONDS * 5 + 60))
+      for _ in {1..6}; do must trial starved $limit; done  # Now and then the failing allocations miss the bug.
     )sh"},
 
     // One rank has an exception inside a save, or while its region is read. It dies of that, or lives on.
