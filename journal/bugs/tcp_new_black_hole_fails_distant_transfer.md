@@ -8,4 +8,4 @@
 
 **What was done.** That watch was taken out. The tester's check then failed 4 of 16 processes.
 
-**Test.** The scenario of this name, which is expected to fail.
+**Test.** The scenario of this name, which is expected to fail. Its trial missed the bug in two of five tries, so it now demands eight good ones.

@@ -65,7 +65,8 @@ static const sennit::test::Scenarios kTable{
      .open = "Probes wait behind the data in a fresh connection's slow start",
      .script = kPairs + R"sh(
       trial() {
-        MTU=9000 two_hosts $1$2; control netlab delay 100000
+        MTU=9000 two_hosts $1$2$3; control netlab delay 100000
+        : >"$log"
         SENNIT_PROVIDERS=$1 pairs 8 4000000
         control await 20 16 ^met; sleep 4
         [[ $2 == calm ]] || control ip -n $NETLAB-switch link set p1 mtu 1500
@@ -73,7 +74,7 @@ static const sennit::test::Scenarios kTable{
         netlab down
       }
       control together trial "udp narrowed" "tcp calm"
-      trial tcp narrowed
+      each "trial tcp narrowed" {1..8}  # Many trials get by.
     )sh"},
 
     {.name = "tcp_short_cut_fails_distant_transfer",
