@@ -78,6 +78,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [pytorch-backend.md](pytorch-backend.md): an adapter for PyTorch 2's dispatcher that is compiled on first use, and the wheel and the conda package.
 - [real-sites.md](real-sites.md): ranges of ports, choosing an address, and checking what a path can carry.
 - [replaced-tests.md](replaced-tests.md): whether the tests of 0.5 are as strict as those that they replaced.
+- [fresh-seeds.md](fresh-seeds.md): how many fresh seeds the new data path has had, and the runs of the expected failures.
 - [stricter-judges.md](stricter-judges.md): the excuses that the judges of trials lost, and those that the brief needs.
 - [known-bugs.md](known-bugs.md): what became of each bug that was known at c69290e7.
 - [scenarios.md](scenarios.md): the reproductions of bugs become tables, and what their first run showed.
