@@ -32,7 +32,7 @@ The numbers are those of [the full list](../docs/internals/checks.md), which als
 
 | trial | what it adds | what shows that it can fail |
 |---|---|---|
-| `lean` | Small messages that `Receives::succeed_plain` matches. A temporary counter there showed 35,000 to 68,000 matches in each of three runs, and 0 in a load. | One wrong bit, or one dropped message, in every 5,000 such matches gave 14 and 22 violations. A load saw nothing of the first. |
+| `lean` | Small messages that `Receives::succeed_plain` matches. A temporary counter there showed 35,000 to 68,000 matches in each of three runs. | One wrong bit, or one dropped message, in every 5,000 such matches gave 14 and 22 violations. A load saw nothing of the first. |
 | `narrows` | A cut of large packets that becomes a one-way cut, with 2 or 18 nodes on a host. | A peer timeout of 10.5 s gave 112 late errors. |
 | `dozes` | The same while the waiter is paused. | It failed until the library was mended. |
 | `speakers` | Kills and pauses of a machine's first ranks, whose monitors speak for it, and pauses of its launcher, which is its witness. | Errors planted in its record. |
@@ -49,14 +49,14 @@ Before the last fixes there were 186 runs, from 80c194a9 on, with about 2,950 fa
 | finding | cause | outcome |
 |---|---|---|
 | **Under ULFM, a rank that was cut off finished alone from old state,** once the others had gone on and crashed. A pause of 1 or 4 s during the cut was enough, in 4 runs of 4. Without one it exited, in 5 of 5. | the library | [Fixed.](bugs/ulfm_cut_off_rank_goes_on_alone.md) 19 runs of 16 variants then held: the cut heals, the others exit or finalize, the rank computes, or only one is apart from it. The library's own recovery held in `outrun`. |
-| **Errors came after 10.0 to 10.2 s,** in `rails` with seed 945402418, and then in `dozes` in 3 runs of 3. A path dropped large packets towards a waiter, which was paused for a few seconds, and then dropped all. | The library counted its bound of 9.75 s from a small answer half a second into the fault. The peer's reset hides that unless the cut swallows it. | Fixed in 9c561340. The earlier error after 10.14 s fits this, but its record is gone. |
+| **Errors came after 10.0 to 10.2 s,** in `rails` with seed 945402418, and then in `dozes` in 3 runs of 3. A path dropped large packets towards a waiter, which was paused for a few seconds, and then dropped all. | The library counted its bound of 9.75 s from a small answer half a second into the fault. The peer's reset hides that unless the cut swallows it. | [Fixed.](bugs/small_answers_delay_bound.md) The earlier error after 10.14 s fits this, but its record is gone. |
 | **Accesses to a healthy machine stand still for up to 8.5 s,** while large packets are dropped between theirs and a third. It showed in `turns` with seed 2379683. | the library; not traced further | **Open.** Nothing fails. [See below.](#a-black-hole-holds-up-other-pairs) |
 | Accesses over `direct` took up to 6.6 s at 5% loss, in `echoes` with seed 945402421, on crowded cores. Two other machines were cut apart, and large sends of the same pairs got through meanwhile. | not traced | Open. Nothing failed. |
-| Four late errors and a needless failure in `sealed_hub` with seed 945402422. | Overload: workers waited up to 17.7 s for a core, beside seven other trials. | With waits of at most 1.4 s the same seed had none. [Overloaded hubs](../docs/known-issues.md#overloaded-machines-and-large-jobs) are a known issue. |
+| Four late errors and a needless failure in `sealed_hub` with seed 945402422. | Overload: workers waited up to 17.7 s for a core, beside up to seven other trials. | With waits of at most 1.4 s the same seed had none. [Overloaded hubs](../docs/known-issues.md#overloaded-machines-and-large-jobs) are a known issue. |
 | "Repeated ciphertexts" in `tapped` with seed 945402409. | The check took the zeros of a burst ping for ciphertext. | The tap now skips only those. A second model read that change, and found it as strict. |
 | Twelve planted errors were missed, in `narrows` and `dozes`. | They needed a death, which those trials lack. | The two now have plants of their own. |
 
-The first loads "at peak" were not. Each node of a mesh gets its own share of the processor, while all workers of a load get one between them. Beside four meshes a load made 135,000 operations, and by itself 11 million. So run loads beside nothing that is busy.
+The first loads "at peak" were not. Each node of a mesh gets its own share of the processor, while all workers of a load get one between them. Beside four other trials a load made 135,000 operations, and by itself 11 million. So run loads beside nothing that is busy.
 
 ### A black hole holds up other pairs
 
