@@ -69,3 +69,41 @@ Eight busy nodes on four hosts lose 1% of their packets, and two hosts at a time
 | all packets | 2 | 5 | 0.1 to 0.9 | 0 |
 
 Five of the twenty ran on 0837a005, before the last changes to liveness, and had the worst. A guess is that the sender behind the hole holds the receiving machine's window, as [one that trickles](standstills.md#a-sender-that-trickled-held-the-whole-window) did.
+
+## After the last fixes
+
+The check was repeated on **091e0f89**, built as the README says with `-DSENNIT_TESTS=ON`, on fresh seeds. No run was repeated. **The library broke no promise in it, and two runs had an alarm of the check's own.**
+
+There were 69 runs with 61.5 million operations and 167 recoveries, and the judges caught all 57 errors that were planted in the records.
+
+| runs | which | seeds |
+|---|---|---|
+| 3 loads at peak | `--faults 32 --gap 4`, with AEGIS, with AES-GCM and in the clear. They made 12, 18 and 19 million operations, and no worker waited over 0.41 s for a core. | 685822678, 685822679, 109942922 |
+| 6 other loads | `sealed_hub`, `sealed_bindings`; `sealed_blocked_hub`, `sealed_unlaunched`, `loners`, and one over `tcp` | from 767347705; from 229425311 |
+| 53 trials | All new ones, those of bundles, and most others. `replace` and `sealed_bundles` had AES-GCM, as `sealed_bindings` did. | from 108239723, and from 993668687 |
+| 7 under ULFM | The cut-off rank. | |
+
+| fault | count | fault | count |
+|---|---|---|---|
+| kill | 396 | cut between two machines | 74 |
+| pause | 202 | heavy loss | 25 |
+| one-way cut | 110 | notice | 24 |
+| cut | 103 | unplugged adapter | 22 |
+| cut of large packets | 85 | broken flows | 17 |
+| close or exit | 83 | late, repeated and damaged packets | 7 |
+
+Those are 1,148, without the faults of `chains` and `own_disks`, and without the stops of an instant that some trials make throughout.
+
+**The slowest error came after 9.77 s** of its waiter's running time, in `sealed_shapes`. In the loads that was 8.59 s. By the clock a load's slowest took 11.96 s, at a waiter that was itself paused or computing, which P4 allows.
+
+| alarm | cause |
+|---|---|
+| A needless failure in `sealed_bindings`, with seed 767347706. | The check. A Python worker computed while its peer was dead for 12 s, was then paused for 2.6 s, and got that failure at its first poll, as documented. The judge allows this only within 0.5 s of the computation's end, and counted the pause. |
+| `lean`, with seed 993668690, ended with an exception. | The check. The record had been judged clean, but lacked the large write between hosts that one plant needs. |
+
+[A patch](patches/check-alarms.patch) mends both, and with it both records pass. It came after the freeze, and no second model has read it.
+
+Afterwards the library changed only in refusing ULFM on some builds of Open MPI. The seven runs under ULFM passed again on e1fd223c.
+
+These ran only before the last fixes, because the tests needed the cores: `turns` and `echoes`, which had the two open delays, and `identities`, `lossy`, `holes`, `idle`, `brinks`, `starved`, `tight`, `crowd`, `c`, `elastic`, `shrink`, `joins`, `sealed`, `adapters`, `flaps`,
+`torch`, `distributed`, `sequels`, `repeats`, `few_ports`, `alike`, `shared_disk`, `flurries`, `dense_shrink`, `dense_proofs` and the trials of lanes.
