@@ -9,4 +9,4 @@
 **What was done.** That watch was taken out. The tester's check then failed 4 of 16 processes.
 
 **Test.** The scenario of this name, which is expected to fail. At 091e0f89 its trial missed the bug in 9 of 13 tries. It demands eight good ones, so about one run in 20 still shows nothing.
-At round trips of 300 to 500 ms, 5 of 5 trials showed it, and the controls passed at 500 ms. [A patch](../patches/distant-trials.patch) stages it so. Nobody else has checked that.
+At round trips of 300 to 500 ms, 5 of 5 trials showed it, and the controls passed at 500 ms. So it now has one trial at each of five round trips, the first of which is the original. Another model checked that.

@@ -65,7 +65,7 @@ static const sennit::test::Scenarios kTable{
      .open = "Probes wait behind the data in a fresh connection's slow start",
      .script = kPairs + R"sh(
       trial() {
-        MTU=9000 two_hosts $1$2$3; control netlab delay 100000
+        MTU=9000 two_hosts $1$2$3; control netlab delay ${3}000
         : >"$log"
         SENNIT_PROVIDERS=$1 pairs 8 4000000
         control await 20 16 ^met; sleep 4
@@ -73,8 +73,8 @@ static const sennit::test::Scenarios kTable{
         nothing_fails_for 18
         netlab down
       }
-      control together trial "udp narrowed" "tcp calm"
-      each "trial tcp narrowed" {1..8}  # Many trials get by.
+      for delay in 100 250; do control together trial "udp narrowed $delay" "tcp calm $delay"; done
+      each "trial tcp narrowed" 100 150 200 225 250  # Most of the nearest get by.
     )sh"},
 
     {.name = "tcp_short_cut_fails_distant_transfer",
