@@ -101,7 +101,7 @@ Those are 1,148, without the faults of `chains` and `own_disks`, and without the
 | A needless failure in `sealed_bindings`, with seed 767347706. | The check. A Python worker computed while its peer was dead for 12 s, was then paused for 2.6 s, and got that failure at its first poll, as documented. The judge allows this only within 0.5 s of the computation's end, and counted the pause. |
 | `lean`, with seed 993668690, ended with an exception. | The check. The record had been judged clean, but lacked the large write between hosts that one plant needs. |
 
-[A patch](patches/check-alarms.patch) mends both, and with it both records pass. It came after the freeze, and no second model has read it.
+Both are mended in the check, and both records now pass. A second model read that change. The judge now leaves the pause out of those 0.5 s, as it already did for the neighbouring rule.
 
 Afterwards the library changed only in refusing ULFM on some builds of Open MPI. The seven runs under ULFM passed again on e1fd223c.
 

@@ -90,7 +90,7 @@ class PathChecker {
       return since;
     if (wait.ended.begin > path_.away.advance(wait.posted.end, kNews)) return since;
     for (const auto& [begin, end] : digest_.noted({Note::Topic::computing})) {
-      if (end <= wait.posted.end && wait.posted.end <= end + kNews) since = std::min(since, begin);
+      if (end <= wait.posted.end && wait.posted.end <= path_.away.advance(end, kNews)) since = std::min(since, begin);
     }
     return std::max(since, wait.proved);
   }

@@ -634,6 +634,7 @@ PLANTS = dict(
     storm=MESH,
     narrows=NARROWS,
     dozes=NARROWS,
+    lean=[plant for plant in MESH if plant[0] != 7],  # It has hardly any large accesses between hosts.
     extras=EXTRAS,
     zombies=ZOMBIES,
     held=HELD,
