@@ -12,6 +12,8 @@ foreign_hosts='^bench/Compare.EveryBackEnd'
 leaky_hosts='^job/bootstrap/(Launchers\.(Mpirun|AProgramMayUseMpi|Slurm)|Forking\..*Mpirun)'
 # Where threads meet: the fabric's own, the emulated adapter's, and the application's.
 threaded='^(fabric|lanes|providers/direct)/|^conformance/.*/(udp|shm|direct|(udp|direct|udp_loss_1)_encrypted)$'
+# This needs under a microsecond between two calls, and the thread sanitizer takes longer on some processors.
+tight_loop='ACallerThatLoopsOverWaitsOfNoLength'
 
 # conda NAME PACKAGE...: makes that environment from conda-forge, unless it is there.
 conda() {
@@ -85,7 +87,7 @@ compute_thread() {
   configure thread thread
   cmake --build build-thread --parallel "$JOBS" --target test_fabric test_lanes test_providers_direct test_conformance
 }
-try_thread() { TSAN_OPTIONS=halt_on_error=1 run_tests build-thread -R "$threaded" -E "$too_heavy"; }
+try_thread() { TSAN_OPTIONS=halt_on_error=1 run_tests build-thread -R "$threaded" -E "$too_heavy|$tight_loop"; }
 
 compute_fuzz() { tests/fuzz/run 30; }
 

@@ -43,8 +43,11 @@ TEST(Run, AnAllGatherOfUnequalSizesFailsOnEveryRank) {
 }
 
 TEST(Run, RanksThatItCannotSeeAreTheirOwnWitnesses) {
-  if (shell("unshare --ipc true").status != 0) GTEST_SKIP() << "needs root, for a namespace";
-  const ShellResult result = shell("sennit run -n 2 --providers udp -- unshare --ipc collectives_rank mourn");
+  if (shell("unshare --ipc --net true").status != 0) GTEST_SKIP() << "needs root, for a namespace";
+  // In a network of its own, no other test's process can draw the dead rank's port and answer for it.
+  const ShellResult result = shell(R"(unshare --net bash -ec '
+    ip link set lo up
+    sennit run -n 2 --providers udp -- unshare --ipc collectives_rank mourn')");
   EXPECT_EQ(occurrences(result, "peer_exited"), 1) << result;
 }
 
