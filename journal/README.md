@@ -24,6 +24,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [full-size.md](full-size.md): why the night of 65,536 ranks on real machines needs a longer timeout, the storm of reports that it found, and the night against tuned TCP.
 - [crowded-handshakes.md](crowded-handshakes.md): why 256 ranks of one machine gave each other up in their first all-to-all.
 - [joining-spares.md](joining-spares.md): spares that ask the root through their machine, the second of patience that stays, and what an elastic job of 65,536 ranks costs each of them.
+- [figures-0.5.md](figures-0.5.md): every run behind the published figures, against the earlier versions and today's baselines.
 - [thousand-machines.md](thousand-machines.md): the night of 8,000 ranks through two faults, on the 500 machines that could be had; spares on every machine; and late exits.
 - [waiting-patches.md](waiting-patches.md): spares in a large join, bundles for shares of a few packets, and why they are not merged yet.
 - [large-gathers.md](large-gathers.md): a header for each sender, payload granted only where it can be kept, and a baseline of delay that a neighbour had spoilt.
