@@ -597,7 +597,9 @@ An abort would have passed for the bug in `unit_test` and in the simulator's `no
 That was the first run of CI on an Intel Xeon, whose host also took 14 to 19% of the cores away.
 
 `Run.RanksThatItCannotSeeAreTheirOwnWitnesses` got `peer_refused` in place of `peer_exited`. Only a process with another key at the dead rank's port can cause that, and a test with hundreds of ranks was running beside it.
-With 101 ephemeral ports and other jobs starting all the time, 7 of 26 runs gave `peer_refused` and 5 `peer_unreachable`. In a network of its own, 56 of 56 gave `peer_exited`. So the test now has one, and asserts the same. The misleading error is a known issue.
+With 101 ephemeral ports and other jobs starting all the time, 7 of 26 runs gave `peer_refused` and 5 `peer_unreachable`. In a network of its own, 56 of 56 gave `peer_exited`. So the test now has one, and asserts the same. The fault is the library's, and is a known issue that has no scenario yet. `peer_unreachable` presumably comes when the new holder is one of the library's own endpoints, [which stay silent](bugs/dead_rank_is_blamed_on_the_key.md).
 
 `Threads.ACallerThatLoopsOverWaitsOfNoLengthOffersItsCore` failed under the thread sanitizer, and made too few offers in five more tries. A loop counts as tight only if under 1 µs passes between two calls, which the sanitizer presumably exceeds on that processor.
 The test is unchanged, and is now left out of that one stage. It starts no thread of its own, and takes 0.02 s in the plain build and 0.1 s under the address sanitizer.
+
+A second model read both changes, and found the assertions unchanged. It noted that the 1 µs can cover a whole pass, so a slow enough processor would make no offers without a sanitizer either. That costs only speed.

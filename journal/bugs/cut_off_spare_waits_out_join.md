@@ -9,3 +9,4 @@
 **Why no fix is possible.** The spare sees a few seconds of silence, and then a closed port. It sees the same if the first machine reboots before the job has begun, and must then wait. Nothing of a finished job is left to ask. A spare that never reached the root likewise cannot tell a finished job from a late one.
 
 **Tests.** The scenario of this name and `unmet_spare_waits_out_join` are expected failures. `spare_leaves_job_that_never_began` guards against the failed fix.
+At 091e0f89 the spare of `unmet_spare_waits_out_join` once exited with 0 after its timeout, as it should, and then failed as usual in 24 runs of 24. That run kept no log, and is not traced.
