@@ -105,5 +105,13 @@ Both are mended in the check, and both records now pass. A second model read tha
 
 Afterwards the library changed only in refusing ULFM on some builds of Open MPI. The seven runs under ULFM passed again on e1fd223c.
 
-These ran only before the last fixes, because the tests needed the cores: `turns` and `echoes`, which had the two open delays, and `identities`, `lossy`, `holes`, `idle`, `brinks`, `starved`, `tight`, `crowd`, `c`, `elastic`, `shrink`, `joins`, `sealed`, `adapters`, `flaps`,
-`torch`, `distributed`, `sequels`, `repeats`, `few_ports`, `alike`, `shared_disk`, `flurries`, `dense_shrink`, `dense_proofs` and the trials of lanes.
+### The remaining trials
+
+These ran on 8e5cb5e0, which has the release's library, with link-time optimisation and seeds from 104745385: `turns`, `echoes`, `identities`, `lossy`, `holes`, `idle`, `brinks`, `starved`, `tight`, `crowd`, `c`, `elastic`, `shrink`, `joins`, `sealed`, `adapters`, `flaps`,
+`torch`, `distributed`, `sequels`, `repeats`, `few_ports`, `alike`, `shared_disk`, `flurries`, `dense_shrink`, `dense_proofs`, and `lean` and `mpi` again. Ten ran at once on twelve cores, beside compilers. They made 4.2 million operations. The trials of lanes ran only before the last fixes.
+
+**28 were clean, and `lossy` with seed 104745387 was not.** At 30% loss, 63 of 166,376 accesses stood still for over the check's 5 s, although their pair had no fault. The first took 5.2 s, from just after a cut of another host had ended.
+Nothing failed and no byte was wrong, so the five promises held, but the documents' promise that one peer stalls no other did not. It is not traced, and is a known issue.
+
+To see whether it was new, that seed and the next five ran on 80c194a9 and on the release, without link-time optimisation. None of the twelve runs showed it.
+The release made 5 to 26% fewer accesses in each, on other cores. Four simulated all-to-alls at 30% loss do not bear a slowdown out: they took 47, 74, 14 and 27 ms, against 50, 94, 17 and 25.
