@@ -603,3 +603,5 @@ With 101 ephemeral ports and other jobs starting all the time, 7 of 26 runs gave
 The test is unchanged, and is now left out of that one stage. It starts no thread of its own, and takes 0.02 s in the plain build and 0.1 s under the address sanitizer.
 
 A second model read both changes, and found the assertions unchanged. It noted that the 1 µs can cover a whole pass, so a slow enough processor would make no offers without a sanitizer either. That costs only speed.
+
+In the second whole run, the mock of `join_hides_version_mismatch` found its port in use, since the launcher beside it had started first. The scenario now waits until the mock listens, and asserts the same.

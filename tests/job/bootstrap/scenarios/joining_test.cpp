@@ -70,7 +70,8 @@ static const sennit::test::Scenarios kTable{
 
     // Joining between this version and 0.3 must say `version_mismatch`, in both directions.
     {.name = "join_hides_version_mismatch", .script = R"sh(
-      "$python" "$here/older_version.py" serve 7000 &
+      "$python" "$here/older_version.py" serve 7000 >>"$log" &
+      control await 60 1 ^listening  # Otherwise the launcher may take that port for its machine.
       is "$(job 20 -n 2 --nodes 2 --node-rank 1 --root 127.0.0.1:7000 -- sennit night |& head -n 1)" '*wire version*'
       job 20 -n 2 --nodes 2 --node-rank 0 --root 127.0.0.1:7001 -- sleep 20 &
       is "$("$python" "$here/older_version.py" join 7001)" "a refusal"

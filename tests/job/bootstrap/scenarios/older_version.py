@@ -20,6 +20,7 @@ root = "127.0.0.1", int(sys.argv[2])
 port = socket.socket(type=socket.SOCK_DGRAM)
 if sys.argv[1] == "serve":
     port.bind(root)
+    print("listening", flush=True)
     while True:
         packet, source = port.recvfrom(65536)
         if packet[12] & 15 == HELLO and packet[EPOCH_AT : EPOCH_AT + 4] == bytes(4):
